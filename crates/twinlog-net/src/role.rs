@@ -19,7 +19,7 @@ pub enum Role {
     Node,
     /// A process of the CAS service.
     Witness,
-    /// A relay, which only probes the CAS service.
+    /// A relay, which only probes the CAS service and reads its node records.
     Relay,
 }
 
@@ -40,7 +40,7 @@ pub enum Permission {
     UpdateMetadata,
     /// Connecting to a node's peer listener, and delivering credits.
     Replicate,
-    /// Reading, writing and probing the witness store. The role `relay` may probe without it.
+    /// Reading, writing and probing the witness store. The role `relay` may probe and read node records without it.
     UseWitness,
     /// The replication calls among the processes of the CAS service.
     ReplicateWitness,

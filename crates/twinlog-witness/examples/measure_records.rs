@@ -32,7 +32,7 @@ struct Arguments {
     #[arg(long, value_name = "N")]
     cluster_nodes: Option<usize>,
     /// Send the reads to these relays
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(long, env = "RELAY_ADDRESSES", value_name = "HOST:PORT,...", value_delimiter = ',')]
     relays: Vec<String>,
     /// The duration of each step
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
@@ -43,7 +43,7 @@ struct Arguments {
     #[arg(long, default_value = "8")]
     threads: std::num::NonZeroUsize,
     /// Also print the CPU time per call of these processes of this machine, and the machine's TCP segments per call
-    #[arg(long, value_name = "PID,...", value_delimiter = ',')]
+    #[arg(long, env = "STORE_PROCESS_IDS", value_name = "PID,...", value_delimiter = ',')]
     observe: Vec<u32>,
     /// The rate per second over all clients, where KIND is commit, read or write
     #[arg(value_name = "KIND=RATE", required = true, value_parser = parse_step)]

@@ -39,8 +39,8 @@ pub struct WitnessConfig {
     /// `HOST:PORT` of each `twinlog witness-relay`. They batch the reads of node records for which solo leaders wait. `s3` ignores them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
-    /// The most calls on node records per second from the whole cluster for which solo leaders wait (R9), and the most
-    /// probes. The default depends on the backend.
+    /// The most calls on node records per second from the whole cluster for which solo leaders wait (R9), the most
+    /// from all relays, and the most probes. The default depends on the backend.
     pub probe_budget: Option<u32>,
     /// The most periodic writes of node records per second from the whole cluster (R17). The default depends on the backend.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -202,8 +202,8 @@ impl WitnessConfig {
     /// Returns how often a node writes its record, with the backend's default budget if none is set.
     pub fn get_record_schedule(&self) -> RecordSchedule {
         let (solo_call_budget, contact_grace) = (self.get_probe_config().probe_budget, self.contact_grace);
-        // S3 bills and throttles requests without becoming slower first.
-        let is_budget_strict = self.probe_budget.is_some() || self.backend == Backend::S3;
+        // S3 bills and throttles requests without becoming slower first. Relays keep to the budget themselves.
+        let is_budget_strict = self.backend == Backend::S3 || (self.probe_budget.is_some() && self.relays.is_empty());
         let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, ..RecordSchedule::default() };
         let base = RecordSchedule { can_defer_writes: false, ..cas };
         let schedule = match self.backend {

@@ -164,7 +164,7 @@ impl EtcdStore {
         };
         let (mut outcomes, mut repairs) = (Vec::new(), Vec::new());
         for ((path, operation), response) in operations.iter().zip(&responses) {
-            outcomes.push(decode_outcome(path, operation, response).unwrap_or_else(|| {
+            outcomes.push(decode_outcome(path, operation, response, self.needs_guards).unwrap_or_else(|| {
                 repairs.extend(find_repair(path, operation, response));
                 Outcome::Unknown(StoreError::new_mismatch())
             }));
@@ -216,7 +216,7 @@ impl EtcdStore {
         operations: &[(String, Operation)],
         has_guards: bool,
     ) -> Result<Vec<ResponseOperation>, StoreError> {
-        let request = encode_transaction(operations);
+        let request = encode_transaction(operations, self.needs_guards);
         // etcd passes each nested transaction through its log.
         let is_nested = has_guards || self.member_check.needs_logged_reads();
         let mut request = match (has_guards, is_nested) {

@@ -1,7 +1,8 @@
 //! The encoding of operations in a transaction, and the checks of their responses.
 //!
 //! Without TLS, etcd's protocol has no checksum. So no single flipped bit may pass for an outcome or bypass a condition,
-//! and a response returns what is needed to undo the effect of a corrupt request.
+//! and a response returns what is needed to undo the effect of a corrupt request. That is *redundancy*, which a write omits
+//! with TLS, because it makes etcd look the key up five times instead of twice.
 
 use bytes::Bytes;
 
@@ -12,10 +13,13 @@ use super::messages::{
 use crate::{Operation, Outcome, StoredValue, ValueVersion};
 
 /// Returns a transaction that executes each operation on the key with its path.
-pub(super) fn encode_transaction(operations: &[(String, Operation)]) -> TransactionRequest {
+pub(super) fn encode_transaction(operations: &[(String, Operation)], has_redundancy: bool) -> TransactionRequest {
     TransactionRequest {
         conditions: Vec::new(),
-        on_success: operations.iter().map(|(path, operation)| encode_operation(path, operation).into()).collect(),
+        on_success: operations
+            .iter()
+            .map(|(path, operation)| encode_operation(path, operation, has_redundancy).into())
+            .collect(),
         // It never runs. etcd skips the leader's confirmation only if the reads of both branches are serializable.
         on_failure: operations.iter().take(1).map(|(path, _)| encode_read(path).into()).collect(),
     }
@@ -35,7 +39,7 @@ fn encode_read(path: &str) -> Request {
     Request::Range(RangeRequest { key: path.into(), limit: 1, revision: 0 })
 }
 
-fn encode_operation(path: &str, operation: &Operation) -> Request {
+fn encode_operation(path: &str, operation: &Operation, has_redundancy: bool) -> Request {
     let (condition, value) = match operation {
         Operation::Read => return encode_read(path),
         Operation::Delete => return Request::DeleteRange(DeleteRangeRequest { key: path.into() }),
@@ -46,25 +50,35 @@ fn encode_operation(path: &str, operation: &Operation) -> Request {
             (Compare { target: TARGET_VALUE, value: Some(expected_version.0.clone()), ..Compare::default() }, value)
         }
     };
-    // One bit can make a condition true or move the put to the other branch, so two nested conditions guard it.
     let conditions = vec![Compare { key: path.into(), ..condition }];
-    // One bit can turn a copy of the value into an unknown field.
-    let values = vec![value.clone(); 2];
-    let put = Request::Put(PutRequest { key: path.into(), values, returns_previous_entry: true, keeps_value: false });
-    let guarded_put = Request::Transaction(TransactionRequest {
-        conditions: conditions.clone(),
-        on_success: vec![put.into(), encode_read(path).into()],
-        on_failure: Vec::new(),
-    });
+    let mut put = PutRequest { key: path.into(), values: vec![value.clone()], ..PutRequest::default() };
+    let write = if has_redundancy {
+        // One bit can turn a copy of the value into an unknown field.
+        put.values.push(value.clone());
+        put.returns_previous_entry = true;
+        // One bit can make a condition true or move the put to the other branch, so two nested conditions guard it.
+        Request::Transaction(TransactionRequest {
+            conditions: conditions.clone(),
+            on_success: vec![Request::Put(put).into(), encode_read(path).into()],
+            on_failure: Vec::new(),
+        })
+    } else {
+        Request::Put(put)
+    };
     Request::Transaction(TransactionRequest {
         conditions,
-        on_success: vec![guarded_put.into()],
+        on_success: vec![write.into()],
         on_failure: vec![encode_read(path).into()],
     })
 }
 
 /// Returns `None` if `response` is not one that `operation` on `path` can have.
-pub(super) fn decode_outcome(path: &str, operation: &Operation, response: &ResponseOperation) -> Option<Outcome> {
+pub(super) fn decode_outcome(
+    path: &str,
+    operation: &Operation,
+    response: &ResponseOperation,
+    has_redundancy: bool,
+) -> Option<Outcome> {
     let value = match operation {
         Operation::Read => return decode_read(path, response),
         Operation::Delete => return Some(Outcome::Absent),
@@ -73,9 +87,13 @@ pub(super) fn decode_outcome(path: &str, operation: &Operation, response: &Respo
     if let Some([read]) = find_branch_responses(response, false) {
         return decode_read(path, read);
     }
-    let [_, read] = find_put_responses(response)?;
-    matches!(decode_read(path, read)?, Outcome::Found(stored) if stored.value == value)
-        .then(|| Outcome::Written(ValueVersion(value.clone())))
+    let is_written = if has_redundancy {
+        let [_, read] = find_put_responses(response)?;
+        matches!(decode_read(path, read)?, Outcome::Found(stored) if stored.value == value)
+    } else {
+        matches!(find_branch_responses(response, true)?, [write] if write.put.is_some())
+    };
+    is_written.then(|| Outcome::Written(ValueVersion(value.clone())))
 }
 
 /// Returns the conditional write that undoes or completes what a corrupt request for `operation` has done.
