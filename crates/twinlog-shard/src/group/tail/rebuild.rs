@@ -1,4 +1,4 @@
-//! Which tail counts as the second copy while the peer's log is lost, or presumed lost (T12).
+//! Which tail counts as the second copy while the peer's log is lost, or presumed lost (X3).
 //!
 //! No tail can continue an empty log, and the loss of the survivor then takes the whole history of the group, however long
 //! its last debits have waited. So a tail only has to continue what the lost peer and the earlier tails have had. The next
