@@ -14,3 +14,9 @@ Costs:
 
 - An archived tail takes tail budget, and keeps the shared files that it spans.
 - An appended tail is listed as an archive until the recovered group has two copies. It stays one at format version 5, or if a trim has dropped its epochs from the leader's log by then.
+
+## The model
+
+Until 0.7.0 the model still ran the rule that this replaced, from a method that no node called. It now runs `delete_outdated_tails` and sends `build_deletion_queries` through its network, as a node does, so a query and its answer can be late, repeated or lost.
+A new property requires that no tail is given up while it has a committed command that a forced recovery has dropped. `tail-deletion` catches an answer before the backfill. An answer for an abandoned tail fails only a scripted test, and none of 4,000 walks.
+The shard's further reasons to keep a tail, damage and racks, only withhold an answer.

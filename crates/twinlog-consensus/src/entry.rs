@@ -17,6 +17,12 @@ impl Entry {
     pub(crate) fn is_command(&self) -> bool {
         matches!(self.payload, EntryPayload::Command(_))
     }
+
+    /// Returns whether this is the first entry of `epoch`, and that is a bypass epoch.
+    pub(crate) fn starts_bypass_epoch(&self, epoch: Epoch) -> bool {
+        let EntryPayload::EpochStart(start) = &self.payload else { return false };
+        self.epoch == epoch && matches!(start.tail, TailBinding::Bypass { .. })
+    }
 }
 
 /// The contents of an [`Entry`].
@@ -52,6 +58,8 @@ pub enum TailBinding {
     Inherited,
     /// A *tail epoch*, whose entries are also stored on this node and disk.
     Holder(ReplicaId),
+    /// A *bypass epoch*: a tail epoch whose slow `peer` keeps following. From format version 7.
+    Bypass { holder: ReplicaId, peer: ReplicaId },
 }
 
 impl TailBinding {
@@ -62,7 +70,7 @@ impl TailBinding {
 
     /// Returns the holder of a tail epoch.
     pub fn get_holder(self) -> Option<ReplicaId> {
-        if let Self::Holder(holder) = self { Some(holder) } else { None }
+        if let Self::Holder(holder) | Self::Bypass { holder, .. } = self { Some(holder) } else { None }
     }
 }
 

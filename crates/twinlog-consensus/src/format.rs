@@ -67,6 +67,8 @@ enum EpochKind {
     // From format version 5.
     SoloAfterTail,
     Tail { holder: ReplicaId },
+    // From format version 7.
+    Bypass { holder: ReplicaId, peer: ReplicaId },
 }
 
 impl Serialize for EpochStart {
@@ -74,6 +76,7 @@ impl Serialize for EpochStart {
         let Self { pair, is_solo, is_move, tail, generation, store_id, two_copy_index } = *self;
         let kind = match tail {
             TailBinding::Holder(holder) => EpochKind::Tail { holder },
+            TailBinding::Bypass { holder, peer } => EpochKind::Bypass { holder, peer },
             TailBinding::Inherited => EpochKind::SoloAfterTail,
             TailBinding::Unbound if is_move => EpochKind::Move,
             TailBinding::Unbound if is_solo => EpochKind::Solo,
@@ -90,6 +93,7 @@ impl<'de> Deserialize<'de> for EpochStart {
         let (is_solo, is_move) = (kind != EpochKind::Paired, kind == EpochKind::Move);
         let tail = match kind {
             EpochKind::Tail { holder } => TailBinding::Holder(holder),
+            EpochKind::Bypass { holder, peer } => TailBinding::Bypass { holder, peer },
             EpochKind::SoloAfterTail => TailBinding::Inherited,
             EpochKind::Paired | EpochKind::Solo | EpochKind::Move => TailBinding::Unbound,
         };

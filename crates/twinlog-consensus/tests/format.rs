@@ -132,9 +132,11 @@ fn holder_adds_a_variant_and_its_replica_id_to_an_epoch_and_to_a_fence() {
     }
     let holder = ReplicaId { node_id: NodeId(0x21), storage_id: StorageId(0x22) };
     let [Entry { payload: EntryPayload::EpochStart(solo_start), .. }, _] = create_entries() else { unreachable!() };
-    for (tail, expected_suffix) in
-        [(TailBinding::Inherited, "0809030b0c0d"), (TailBinding::Holder(holder), "08090421220b0c0d")]
-    {
+    for (tail, expected_suffix) in [
+        (TailBinding::Inherited, "0809030b0c0d"),
+        (TailBinding::Holder(holder), "08090421220b0c0d"),
+        (TailBinding::Bypass { holder, peer: SECOND_REPLICA }, "080905212208090b0c0d"),
+    ] {
         assert!(encode(&EpochStart { tail, ..*solo_start }).ends_with(expected_suffix), "{tail:?}");
     }
     let fence = Register {

@@ -29,6 +29,8 @@ pub enum Action {
     ExpireDeadline(NodeIndex),
     Campaign(NodeIndex, PeerHealth),
     Fence(NodeIndex),
+    /// Makes a leader start a bypass epoch (B1).
+    Bypass(NodeIndex),
     /// Makes the leader of a tail epoch resign, as at a graceful stop (T11).
     Resign(NodeIndex),
     /// Makes a solo leader fence a new epoch, so that the entries which its peer has count as two copies (R7).
@@ -155,6 +157,8 @@ pub enum HolderAction {
     },
     BackUpDisk,
     BackUpMemory,
+    /// Writes the node's record, as each period does. It then shows the backup of the memory.
+    WriteRecord,
     /// Exchanges the process and its disk with the backup of the memory. Once is a revert. More often, the two run in
     /// turn as clones. A `Crash` after it is a restore with the restart marker.
     SwapMemory,
@@ -208,6 +212,7 @@ pub enum Budget {
     Deadline,
     Campaign,
     Fence,
+    Bypass,
     Pair,
     Learner,
     Append,
@@ -282,6 +287,7 @@ impl Action {
             Self::ExpireDeadline(_) => Budget::Deadline,
             Self::Campaign(..) => Budget::Campaign,
             Self::Fence(_) => Budget::Fence,
+            Self::Bypass(_) => Budget::Bypass,
             Self::RenewFence(_) => Budget::FenceRenewal,
             Self::Resign(_) => Budget::Resignation,
             Self::PairWith { .. } => Budget::Pair,
@@ -305,7 +311,9 @@ impl Action {
             Self::Wipe(_) | Self::Holder(_, HolderAction::Wipe) => Budget::Wipe,
             Self::BackUpMemory(_) => Budget::MemoryBackup,
             Self::RevertMemory(_) => Budget::MemoryRevert,
-            Self::Holder(_, HolderAction::BackUpMemory | HolderAction::SwapMemory) => Budget::HolderCopy,
+            Self::Holder(_, HolderAction::BackUpMemory | HolderAction::WriteRecord | HolderAction::SwapMemory) => {
+                Budget::HolderCopy
+            }
             Self::AllowTakeover(_) => Budget::TakeoverConsent,
             Self::StartClone(_) => Budget::DiskClone,
             Self::Backfill(_) | Self::Holder(_, HolderAction::Prefill(_)) => Budget::Backfill,

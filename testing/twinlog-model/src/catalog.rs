@@ -72,6 +72,30 @@ const WITH_SEALED_TAIL: &[Action] =
 const WITH_OUTDATED_MEMORY: &[Action] =
     &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::BackUpMemory(0), Action::Append(0), Action::Wipe(1)];
 const RESIGNED: &[Action] = &[ELECT, Action::Fence(0), Action::Resign(0), Action::BackUpDisk(0)];
+/// Node 0 has fenced the bypass epoch 1.1, which node 1 follows.
+const BYPASS: &[Action] =
+    &[ELECT, Action::BackUpStore, Action::Bypass(0), Action::BackUpDisk(0), Action::BackUpDisk(1)];
+/// Node 1 lacks a commit of the bypass epoch, as does each backup. The link is down.
+const BYPASS_WITH_LAG: &[Action] = &[
+    ELECT,
+    Action::BackUpStore,
+    Action::Bypass(0),
+    Action::BackUpDisk(0),
+    Action::BackUpMemory(0),
+    Action::Holder(FIRST_HOLDER, HolderAction::BackUpMemory),
+    Action::Disconnect(0, 1),
+    Action::Append(0),
+];
+/// Node 0 is a clone that has been elected beside the original, node 2. Node 1 has heard of neither since the epoch began.
+const BYPASS_WITH_CLONE: &[Action] = &[
+    ELECT,
+    Action::Bypass(0),
+    Action::BackUpDisk(0),
+    Action::Disconnect(0, 1),
+    Action::Append(0),
+    Action::StartClone(0),
+    Action::Campaign(0, PeerHealth::Failed),
+];
 const WITH_TIME_MARK: &[Action] = &[ELECT, Action::Disconnect(0, 1), Action::AppendTimeMark(0)];
 const WITH_LEADER_BACKUP: &[Action] = &[ELECT, Action::BackUpDisk(0)];
 const WITH_STORE_BACKUP: &[Action] = &[ELECT, Action::BackUpStore];
@@ -88,7 +112,7 @@ impl Scenario {
             has_instant_flush: false,
             delays_holder_records: false,
             checks_liveness: false,
-            checks_failover: false,
+            failing_node_count: 0,
             checks_witness_outage: false,
             tail_use: None,
         }
@@ -103,7 +127,11 @@ impl Scenario {
     }
 
     fn with_failover(self) -> Self {
-        Self { checks_failover: true, ..self }
+        Self { failing_node_count: self.node_count, ..self }
+    }
+
+    fn with_leader_failover(self) -> Self {
+        Self { failing_node_count: 1, ..self }
     }
 
     fn with_witness_outage(self) -> Self {
@@ -164,7 +192,7 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
             .with_liveness(),
         Scenario::new("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]).with_liveness(),
     ];
-    without_tails.into_iter().chain(list_short_tail_scenarios()).collect()
+    without_tails.into_iter().chain(list_short_tail_scenarios()).chain(list_short_bypass_scenarios()).collect()
 }
 
 /// Returns the scenarios that take seconds to minutes each.
@@ -279,6 +307,7 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         .into_iter()
         .chain(with_instant_flush.map(Scenario::with_instant_flush))
         .chain(list_long_tail_scenarios())
+        .chain(list_long_bypass_scenarios())
         .collect()
 }
 
@@ -351,6 +380,7 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         new("tail-sealed-reboot", Takeover, SOLO, &[(Seal, 1), (Append, 1), (Reboot, 1), (Campaign, 1)]),
         new("tail-consent", Repair, SOLO_WITH_COMMAND, &[(Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
         new("tail-outage-duel", Repair, PAIRED, &[(Fence, 1), (Campaign, 1), (CallTimeout, 1)]).with_witness_outage(),
+        new("tail-outage-deposed", Repair, PAIRED, &[(Fence, 1), (Append, 1), (Campaign, 1)]).with_witness_outage(),
         new("tail-former-releases", Repair, CAUGHT_UP, &[(HolderChange, 1), (Pair, 2), (Append, 1), (OldDisk, 1)]),
         new("tail-release-takeover", Takeover, WITH_SEALED_TAIL, &[(Pair, 1), (Append, 1), (Campaign, 1), (Read, 1)]),
         new(
@@ -426,5 +456,33 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         .with_liveness(),
         new("tail-rebuild-rejoin", Repair, CAUGHT_UP, &[(NewStore, 1), (Crash, 1), (LogReport, 2), (Pair, 1)])
             .with_liveness(),
+    ]
+}
+
+fn list_short_bypass_scenarios() -> Vec<Scenario> {
+    let new = |name, setup, budgets| Scenario::new_with_tail(name, Repair, setup, budgets);
+    vec![
+        new("bypass-start", PAIRED, &[(Bypass, 1), (Append, 1)]).with_delayed_flush().with_leader_failover(),
+        new("bypass-rejoin", BYPASS, &[(Append, 2), (Read, 1), (Pair, 1)]).with_leader_failover(),
+        new("bypass-renewal", BYPASS, &[(Append, 2), (FenceRenewal, 1), (TailDeletion, 1)]).with_leader_failover(),
+        new("bypass-restart", PAIRED, &[(Bypass, 1), (Reboot, 1)]).with_delayed_flush().with_liveness(),
+        new("bypass-old-disk", BYPASS, &[(Append, 1), (Pair, 1), (OldDisk, 1)]).with_liveness(),
+        new("bypass-old-marker", BYPASS_WITH_LAG, &[(OldDiskWithMarker, 1), (Campaign, 1)]),
+    ]
+}
+
+fn list_long_bypass_scenarios() -> Vec<Scenario> {
+    let new = |name, setup, budgets| Scenario::new_with_tail(name, Repair, setup, budgets);
+    vec![
+        new("bypass-cut", PAIRED, &[(Bypass, 1), (Fence, 1), (Campaign, 1)]),
+        new("bypass-outage", PAIRED, &[(Bypass, 1), (Seal, 1), (Append, 1)]).with_witness_outage(),
+        new("bypass-release-takeover", BYPASS, &[(Append, 1), (Pair, 1), (Campaign, 1)]),
+        new("bypass-old-disk-takeover", BYPASS_WITH_LAG, &[(OldDisk, 1), (Campaign, 1)]),
+        new("bypass-takeover", BYPASS, &[(Append, 1), (Read, 1), (Campaign, 1)]),
+        new("bypass-memory-revert", BYPASS_WITH_LAG, &[(MemoryRevert, 1), (Append, 1), (Campaign, 1)]),
+        new("bypass-clone", BYPASS_WITH_CLONE, &[(Append, 1), (Read, 1)]),
+        new("bypass-holder-copy", BYPASS_WITH_LAG, &[(HolderCopy, 2), (Campaign, 1)]),
+        new("bypass-store-restore", BYPASS_WITH_LAG, &[(StoreRestore, 1), (Append, 1), (Campaign, 1)]),
+        new("bypass-reboots", BYPASS, &[(Append, 1), (Pair, 1), (Reboot, 2)]).with_liveness(),
     ]
 }

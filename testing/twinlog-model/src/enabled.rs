@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use twinlog_consensus::{
     BlockedReason, CommitMode, DiskCheckResult, Entry, GroupState, PeerHealth, Register, RegisterRequest, Replica,
-    ReplicationSet, Role, StoreId, TailCheckResult, Verification,
+    ReplicationSet, Role, StoreId, TailBinding, TailCheckResult, Verification,
 };
 
 use crate::{Action, Call, Delivery, Disk, Node, NodeIndex, RestartKind, World, store::get_written_register};
@@ -212,7 +212,14 @@ impl World {
         let Some(restored) = self.store_backup.as_ref().and_then(|store| store.register.as_ref()) else { return false };
         let has_seen_newer = |node: &Arc<Node>| {
             let newest = node.disk.hard_state.as_ref().and_then(|hard_state| hard_state.newest_register);
-            newest > Some((restored.store_id, restored.get_rank()))
+            // The peer of a bypass epoch appends its tail whatever the register says (B5).
+            let is_bypassed = node.replica.as_ref().is_some_and(|replica| {
+                let start = node.disk.summary.get_last_epoch_start().map(|start| start.tail);
+                matches!(start, Some(TailBinding::Bypass { peer, .. }) if peer == node.get_replica_id())
+                    && self.get_register().is_some_and(|register| register.last_epoch == replica.get_epoch())
+                    && replica.get_hard_state().verification == Verification::Verified
+            });
+            is_bypassed || newest > Some((restored.store_id, restored.get_rank()))
         };
         self.iterate_writes_in_flight().next().is_none() && self.nodes.iter().all(has_seen_newer)
     }

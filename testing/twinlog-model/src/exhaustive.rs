@@ -39,9 +39,7 @@ impl Model for Scenario {
         if self.checks_witness_outage {
             actions.push(Action::CheckWitnessOutage);
         }
-        if self.checks_failover {
-            actions.extend((0..self.node_count).map(Action::CheckFailover));
-        }
+        actions.extend((0..self.failing_node_count).map(Action::CheckFailover));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {

@@ -30,6 +30,8 @@ pub(crate) struct History {
     pub forgotten_fences: BTreeSet<TailId>,
     /// The entries that replicas held durably before they lost them. Acknowledgements of these may be in flight.
     lost_entries: BTreeMap<ReplicaId, BTreeSet<LogPosition>>,
+    /// A leader has been asked to start a bypass epoch, whose peer takes over from a tail with commands (B4).
+    pub has_bypassed: bool,
     /// A fault has destroyed data on a disk or in the store, or a replica was retired.
     pub has_lost_storage: bool,
 }
@@ -48,6 +50,7 @@ impl History {
             protected_index: LogIndex(0),
             forgotten_fences: BTreeSet::new(),
             lost_entries: BTreeMap::new(),
+            has_bypassed: false,
             has_lost_storage: false,
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use twinlog_consensus::{
-    BlockedReason, CommitMode, Context, DiskWrite, LogIndex, LogPosition, Message, Output, ReadStatus, Replica,
-    ReplicaConfig, ReplicaId, Status, StopReason, TailId,
+    BlockedReason, CommitMode, Context, DiskWrite, EntryPayload, LogIndex, LogPosition, Message, Output, ReadStatus,
+    Register, Replica, ReplicaConfig, ReplicaId, Status, StopReason, TailBinding, TailId,
 };
 
 use crate::{Call, Disk, NodeIndex, Payload, World, node::Unhashed};
@@ -241,9 +241,23 @@ impl World {
                 && register.generation == replica.get_generation()
                 && register.last_epoch <= predecessor.epoch
                 && !is_restored
+                && !self.is_covered_by_bypass_tail(index, register, two_copy_index)
                 && !self.history.forgotten_fences.contains(&TailId::from_register(register))
         });
         fence.map_or(Ok(()), |fence| Err(format!("two copies: index {two_copy_index} follows the fence {fence:?}")))
+    }
+
+    /// Returns whether `register` names a bypass epoch of the log of node `index`, whose tail has had `log_index`. Every
+    /// survivor that this register elects has that tail (B3).
+    fn is_covered_by_bypass_tail(&self, index: NodeIndex, register: &Register, log_index: LogIndex) -> bool {
+        let mut entries = self.nodes[index].disk.entries.iter().filter(|entry| entry.epoch == register.last_epoch);
+        let is_bypass = matches!(
+            entries.next().map(|entry| &entry.payload),
+            Some(EntryPayload::EpochStart(start)) if matches!(start.tail, TailBinding::Bypass { .. })
+        );
+        is_bypass
+            && register.holder.is_some()
+            && self.history.tail_ends.get(&TailId::from_register(register)) >= Some(&log_index)
     }
 
     fn has_held_entry(&self, replica_id: ReplicaId, position: LogPosition) -> bool {

@@ -51,6 +51,7 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
         draw(&[Budget::HolderFailure], 0.4, 30.0);
         draw(&[Budget::Seal], 0.3, 1.0);
         draw(&[Budget::TailDeletion], 0.7, 20.0);
+        draw(&[Budget::Bypass], 0.5, 30.0);
     }
     weights[Budget::FenceRenewal as usize] = weights[Budget::RecheckFence as usize] / 2.0;
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];

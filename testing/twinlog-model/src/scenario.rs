@@ -23,8 +23,8 @@ pub struct Scenario {
     pub delays_holder_records: bool,
     /// Runs the liveness check from every state.
     pub checks_liveness: bool,
-    /// Requires from every state that the group continues without any one node.
-    pub checks_failover: bool,
+    /// Requires from every state that the group continues without any one of this many first nodes.
+    pub failing_node_count: usize,
     /// Requires from every state that the connected nodes commit without the witness.
     pub checks_witness_outage: bool,
     /// If set, solo epochs use a holder.

@@ -176,6 +176,10 @@ impl World {
                 self.call_replica(node, |replica, context| replica.campaign(context, health))
             }
             Action::Fence(node) => self.call_replica(node, Replica::fence_peer),
+            Action::Bypass(node) => {
+                self.get_history_mut().has_bypassed = true;
+                self.call_replica(node, Replica::bypass_peer)
+            }
             Action::Resign(node) => self.call_replica(node, Replica::resign),
             Action::RenewFence(node) => self.call_replica(node, Replica::renew_fence),
             Action::PairWith { leader, follower } => {

@@ -105,8 +105,9 @@ impl Replica {
         following.leader_commit_index = following.leader_commit_index.max(commit_index);
         following.read_round = following.read_round.max(read_round);
         self.advance_follower_commit(context);
-        // After a write, the read round rides on the acknowledgement of the flush.
-        if first_new.is_none() {
+        // After a write, the read round rides on the acknowledgement of the flush. A bypassed peer's flush is too slow (B2).
+        let is_round_new = read_round > self.following.last_acknowledgement.read_round;
+        if first_new.is_none() || (is_round_new && self.find_bypass_tail().is_some()) {
             self.send_acknowledgement(context);
         }
     }

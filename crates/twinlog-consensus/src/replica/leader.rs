@@ -172,6 +172,7 @@ impl Replica {
         let LogPosition { epoch, index: last_index } = self.log.get_last_position();
         let index = last_index.get_next();
         self.write_entries(context, smallvec![Entry { index, epoch, payload: EntryPayload::Command(command) }]);
+        self.request_echo();
         Ok(index)
     }
 
@@ -206,13 +207,13 @@ impl Replica {
         let is_pair_change_durable = self.disk.durable_index >= leadership.pair_change_index;
         let last_index = leadership.get_tail_checked_index().unwrap_or(self.log.get_last_index());
         let last_index = if is_pair_change_durable { last_index } else { self.disk.durable_index };
-        let withheld_index = leadership.find_withheld_withdrawal(follower);
+        let withheld_index = leadership.find_withheld_withdrawal(follower).or(self.find_withheld_bypass_start());
         Some(FollowerProgress {
             durable_index: progress.durable_index,
             next_index: progress.next_index,
             sendable_index: withheld_index.map_or(last_index, |index| last_index.min(index.get_previous())),
             is_verified: progress.is_verified,
-            is_read_round_due: leadership.mode == CommitMode::Paired
+            is_read_round_due: (leadership.mode == CommitMode::Paired || self.is_bypassing_peer())
                 && leadership.is_peer(follower)
                 && leadership.reads.is_round_due(progress.sent_read_round),
             is_commit_index_due: self.commit_index.min(progress.next_index.get_previous()) > progress.sent_commit_index,
@@ -248,13 +249,22 @@ impl Replica {
         self.leadership.as_deref().ok_or(RequestError::NotLeader)
     }
 
+    /// The leader of a tail epoch also removes the entries that its holder has not confirmed. If it was reverted with its
+    /// memory, others may have committed at their positions, and the next leader would compare only the positions (T2).
     pub(super) fn step_down(&mut self, context: &mut Context) {
-        if self.is_leader() {
-            self.add_former_tail(context, Some(self.log.get_last_position()));
-            self.leadership = None;
-            self.peer_index = self.get_replicated_index();
-            self.cancel_back_off();
-            context.outputs.push(Output::SteppedDown);
+        let Some(leadership) = &self.leadership else { return };
+        let last_index = self.log.get_last_index();
+        // A resignation has waited for the holder's checksum, and names the end of the log (T11).
+        let is_resigning = leadership.tail.as_ref().is_some_and(|tail| tail.allows_resignation());
+        let checked_index = leadership.get_tail_checked_index().filter(|_| !is_resigning);
+        let last_kept_index = checked_index.unwrap_or(last_index).max(self.commit_index);
+        self.add_former_tail(context, self.log.get_position(last_kept_index));
+        self.leadership = None;
+        self.peer_index = self.get_replicated_index();
+        self.cancel_back_off();
+        context.outputs.push(Output::SteppedDown);
+        if last_kept_index < last_index {
+            self.write_truncation(context, last_kept_index);
         }
     }
 
@@ -366,6 +376,9 @@ impl Replica {
             context.outputs.push(Output::ProgressReset { follower: sender.replica_id });
         }
         let is_round_new = leadership.is_peer(sender.replica_id) && leadership.reads.confirm_round(read_round);
+        if is_round_new {
+            self.record_echo(read_round);
+        }
         self.advance_leader_commit(context);
         if is_round_new {
             context.outputs.push(Output::ReadsConfirmed);

@@ -1,5 +1,6 @@
 //! The state of one replica. Each submodule adds the methods of one family of rules.
 
+mod bypass;
 mod dispatch;
 mod durability;
 mod election;
@@ -218,6 +219,7 @@ impl Replica {
         let previous_indexes = (self.commit_index, self.get_replicated_index());
         self.commit_index = self.commit_index.max(commit_index);
         self.peer_index = peer_index;
+        self.raise_two_copy_limit();
         if (self.commit_index, self.get_replicated_index()) != previous_indexes {
             self.report_indexes(context);
         }

@@ -111,7 +111,7 @@ impl Replica {
     }
 
     /// Returns whether the first entry of the leader's epoch is durable here and on `follower`.
-    fn is_epoch_shared_with(&self, follower: ReplicaId) -> bool {
+    pub(super) fn is_epoch_shared_with(&self, follower: ReplicaId) -> bool {
         self.leadership.as_ref().zip(self.get_follower_progress(follower)).is_some_and(|(leadership, progress)| {
             progress.durable_index.min(self.disk.durable_index) >= leadership.epoch_start_index
         })

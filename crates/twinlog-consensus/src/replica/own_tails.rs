@@ -80,6 +80,17 @@ impl Replica {
         self.former_tails.take_if(|former| former.tails.len() > MAX_FORMER_TAIL_COUNT);
     }
 
+    /// Keeps the former tails valid after T4 has extended the log from `previous_end` within its epoch. Those are the entries
+    /// that the replica has removed when it stepped down, or else the checksum of the release shows a revert.
+    pub(super) fn extend_former_log_end(&mut self, previous_end: LogPosition) {
+        let last = self.log.get_last_position();
+        if let Some(former) = self.former_tails.as_mut().filter(|former| former.log_end == Some(previous_end))
+            && last.epoch == previous_end.epoch
+        {
+            former.log_end = Some(last);
+        }
+    }
+
     /// Records that no register can name a tail from before the leader's current epoch.
     pub(super) fn clear_former_tails(&mut self) {
         self.former_tails = Some(Box::default());

@@ -25,6 +25,17 @@ impl ReadRounds {
         self.requested > sent_round
     }
 
+    /// Returns a round that no message carries yet, and makes it due.
+    pub fn request_round(&mut self) -> u64 {
+        self.requested = self.started + 1;
+        self.requested
+    }
+
+    /// Returns whether the peer has echoed `round`.
+    pub fn is_confirmed(&self, round: u64) -> bool {
+        round <= self.confirmed
+    }
+
     /// Returns the round for a message that is being built. Later reads need a later round.
     pub fn start_requested_round(&mut self) -> u64 {
         self.started = self.requested;
@@ -55,8 +66,7 @@ impl Replica {
     /// [`crate::Output::ReadsConfirmed`]. All reads before the next `build_append` share one round.
     pub fn start_read(&mut self) -> Result<ReadRound, RequestError> {
         let reads = &mut self.leadership.as_mut().ok_or(RequestError::NotLeader)?.reads;
-        reads.requested = reads.started + 1;
-        Ok(ReadRound { term: self.hard_state.term, round: reads.requested })
+        Ok(ReadRound { term: self.hard_state.term, round: reads.request_round() })
     }
 
     /// Returns whether the read of `read_round` may be served. A solo leader's node must also have read its record since

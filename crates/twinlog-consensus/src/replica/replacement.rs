@@ -103,7 +103,7 @@ impl Replica {
             // A leader that has lost its register still commits, and would then wait for the fence for ever (R13).
             return self.read_register(context, true);
         }
-        self.start_subterm_with_holder(context, CommitMode::Fencing, None);
+        self.start_subterm_with_holder(context, CommitMode::Fencing, None, false);
         if let Some(leadership) = &mut self.leadership {
             leadership.promotes_learner_after_fence = true;
         }

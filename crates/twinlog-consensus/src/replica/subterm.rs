@@ -69,10 +69,13 @@ impl Replica {
     }
 
     pub(super) fn start_fence(&mut self, context: &mut Context) {
+        let is_bypassing = self.is_bypassing_peer();
         let Some(leadership) = &mut self.leadership else { return };
         match leadership.mode {
             CommitMode::Paired => self.start_subterm(context, CommitMode::Fencing),
             CommitMode::Moving => self.withdraw_move(context, CommitMode::Fencing),
+            // A peer that has left must not take over without consent (B4).
+            _ if is_bypassing => self.start_subterm(context, CommitMode::Fencing),
             CommitMode::Fencing | CommitMode::Solo => {}
         }
     }
@@ -82,7 +85,7 @@ impl Replica {
     /// The mode changes before that entry can be sent, so reads stop relying on an earlier fence in time (R8).
     pub(super) fn start_subterm(&mut self, context: &mut Context, mode: CommitMode) {
         let holder = context.holder.filter(|_| mode == CommitMode::Fencing && self.get_move_phase().is_none());
-        self.start_subterm_with_holder(context, mode, holder);
+        self.start_subterm_with_holder(context, mode, holder, false);
     }
 
     pub(super) fn start_subterm_with_holder(
@@ -90,7 +93,9 @@ impl Replica {
         context: &mut Context,
         mode: CommitMode,
         holder: Option<ProcessId>,
+        is_bypass: bool,
     ) {
+        let bypassed_peer = self.get_peer().filter(|_| is_bypass);
         let follows_tail_epoch = mode != CommitMode::Paired && self.is_tail_bound();
         self.record_epoch_end(context, mode);
         let replica_id = self.get_replica_id();
@@ -110,7 +115,7 @@ impl Replica {
         leadership.is_register_paired = false;
         leadership.must_verify_fence = false;
         leadership.transfer = None;
-        leadership.tail = holder.map(|holder| Box::new(TailWriter::new(holder, commit)));
+        leadership.tail = holder.map(|holder| Box::new(TailWriter::new(holder, commit, bypassed_peer.is_some())));
         leadership.promotes_learner_after_fence = false;
         if mode != CommitMode::Paired {
             leadership.two_copy_limit.get_or_insert(index);
@@ -119,10 +124,11 @@ impl Replica {
             pair: Pair::new(replica_id, leadership.peer.as_ref().map_or(replica_id, |peer| peer.replica_id)),
             is_solo: mode != CommitMode::Paired,
             is_move: leadership.move_phase.is_some(),
-            tail: match holder {
-                Some(holder) => TailBinding::Holder(holder.replica_id),
-                None if follows_tail_epoch => TailBinding::Inherited,
-                None => TailBinding::Unbound,
+            tail: match (holder, bypassed_peer) {
+                (Some(holder), Some(peer)) => TailBinding::Bypass { holder: holder.replica_id, peer },
+                (Some(holder), None) => TailBinding::Holder(holder.replica_id),
+                (None, _) if follows_tail_epoch => TailBinding::Inherited,
+                (None, _) => TailBinding::Unbound,
             },
             generation: self.hard_state.generation,
             store_id: self.config.store_id,
@@ -130,6 +136,7 @@ impl Replica {
         };
         let entry = Entry { index, epoch: Epoch { term, subterm }, payload: EntryPayload::EpochStart(Box::new(start)) };
         self.write_entries(context, smallvec![entry]);
+        self.request_echo();
         self.cancel_back_off();
         if mode == CommitMode::Paired {
             // Rounds that the peer confirmed while the fence was pending count from now on.
@@ -166,7 +173,7 @@ impl Replica {
         } else if register.last_epoch == self.get_epoch() && self.is_tail_bound() {
             // A rebuild of the store has named the peer in this epoch (R13), and this leader cannot pair without a fence.
             self.start_subterm(context, CommitMode::Fencing);
-        } else if self.disk.durable_index >= epoch_start_index {
+        } else if self.disk.durable_index >= epoch_start_index && !self.is_bypass_unknown_to_peer() {
             self.write_replication_set(context, alone, false);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::Replica;
+use super::{Replica, bypass::AwaitedEchoes};
 use crate::tail::extend_checksum;
 use crate::{
     CommitMode, Context, Entries, Entry, HolderProgress, LogIndex, LogPosition, NodeId, Output, ProcessId, ReplicaId,
@@ -21,8 +21,10 @@ pub(super) struct TailWriter {
     /// The running checksum at each index from `durable_index` to the highest that was ever sent.
     checksums: VecDeque<u64>,
     next_index: LogIndex,
-    /// The last entry after whose append the witness has answered a probe.
+    /// The last entry after whose append the witness has answered a probe, or a bypassed peer has echoed a round.
     pub probed_index: LogIndex,
+    /// Set in a bypass epoch.
+    pub awaited_echoes: Option<AwaitedEchoes>,
     sent_read_round: u64,
     pub confirmed_read_round: u64,
     /// The read round after whose echo the leader resigns (T11).
@@ -41,7 +43,7 @@ enum Release {
 }
 
 impl TailWriter {
-    pub fn new(holder: ProcessId, first_base: LogPosition) -> Self {
+    pub fn new(holder: ProcessId, first_base: LogPosition, is_bypass: bool) -> Self {
         let base_index = first_base.index;
         Self {
             holder,
@@ -51,6 +53,7 @@ impl TailWriter {
             checksums: VecDeque::from([0]),
             next_index: base_index.get_next(),
             probed_index: LogIndex(0),
+            awaited_echoes: is_bypass.then(AwaitedEchoes::default),
             sent_read_round: 0,
             confirmed_read_round: 0,
             resignation_round: None,
@@ -273,7 +276,9 @@ impl Replica {
         let Some(leadership) = &self.leadership else { return };
         let is_solo = matches!(leadership.mode, CommitMode::Fencing | CommitMode::Solo);
         let is_changing_pair = leadership.move_phase.is_some() || leadership.promotes_learner_after_fence;
-        if is_solo && !is_changing_pair {
+        if self.is_bypassing_peer() {
+            self.process_input(context, Self::start_bypass_epoch);
+        } else if is_solo && !is_changing_pair {
             self.process_input(context, |replica, context| replica.start_subterm(context, CommitMode::Fencing));
         }
     }
@@ -380,16 +385,10 @@ impl Replica {
         }
     }
 
-    /// Ends a tail epoch whose leader has found entries that it has forgotten. It removes those that the holder has not
-    /// confirmed, because others may have committed at their positions.
+    /// Ends a tail epoch whose leader has found entries that it has forgotten.
     pub(super) fn handle_memory_revert(&mut self, context: &mut Context) {
-        let Some(last_kept_index) = self.leadership.as_ref().and_then(|leadership| leadership.get_tail_checked_index())
-        else {
-            return;
-        };
         self.suspend(context);
         self.mark_rolled_back(context);
-        self.write_truncation(context, last_kept_index);
     }
 
     /// Starts a paired subterm with `peer` once no register can name an unreleased tail of this log (T7).

@@ -201,6 +201,7 @@ impl Replica {
             // After a restart, a committed entry of a paired epoch would count as being on both replicas.
             self.save_peer_limit(context, scope.tail_id.epoch.max(scope.log_end.epoch), self.peer_index);
             self.replace_entries_after(context, predecessor.index, entries);
+            self.extend_former_log_end(scope.log_end);
             if let Some(recovery) = &mut self.tail_recovery {
                 recovery.commit_index = commit.index.min(received_end.index);
             }
@@ -216,13 +217,16 @@ impl Replica {
     fn check_sealed_tail(&self, tail_id: TailId, sealed: &SealedTail) -> TailCheckResult {
         // A restored leader can pair without a release, and the fence that it has forgotten can land afterwards. Once the
         // epoch has committed, the register and the node's record show such a restore.
-        let may_lack_paired_commits =
-            sealed.commit.epoch < tail_id.epoch && self.hard_state.verification != Verification::Verified;
+        let is_verified = self.hard_state.verification == Verification::Verified;
+        let may_lack_paired_commits = sealed.commit.epoch < tail_id.epoch && !is_verified;
         match sealed.state.verification {
             Verification::RolledBack => TailCheckResult::RolledBack,
             _ if sealed.last.max(self.log.get_last_position()).epoch < tail_id.epoch => TailCheckResult::Missing,
             Verification::Unverified => TailCheckResult::Unverified,
-            Verification::Verified if sealed.state.is_released => TailCheckResult::Released,
+            // A verified peer would have flushed any paired epoch that has committed since the release (B4).
+            Verification::Verified if sealed.state.is_released && !(is_verified && self.is_bypassed_in(tail_id)) => {
+                TailCheckResult::Released
+            }
             Verification::Verified if may_lack_paired_commits => TailCheckResult::Uncommitted,
             Verification::Verified => TailCheckResult::Complete,
         }
@@ -243,8 +247,11 @@ impl Replica {
             || (self.find_appended_tail(register).is_some_and(is_intact) && later_runs.all(|run| run.start.is_solo))
     }
 
-    /// Returns whether the tail that `register` names may have committed entries after the end of this log.
+    /// Returns whether the tail that `register` names, or would name (B5), may have committed entries after the end of this log.
     pub(super) fn may_lack_tail_entries(&self, register: &Register) -> bool {
+        if let Some(tail) = self.find_unregistered_tail(register) {
+            return self.find_appended_tail_by_id(tail.tail_id).is_none();
+        }
         self.is_judged_by_tail(register)
             && self.find_appended_tail(register).is_none_or(|(_, result)| result == TailCheckResult::RolledBack)
     }
@@ -272,7 +279,9 @@ impl Replica {
     }
 
     fn find_recovery_scope(&self) -> Option<RecoveryScope> {
-        if let Some(&TailLocation { tail_id, holder }) = self.recovery_tails.last() {
+        let campaign_register = self.witness.get_last_register().filter(|_| self.is_campaigning_at_witness());
+        let unregistered_tail = campaign_register.and_then(|register| self.find_unregistered_tail(register));
+        if let Some(TailLocation { tail_id, holder }) = self.recovery_tails.last().copied().or(unregistered_tail) {
             let (log_end, purpose) = (self.log.get_last_position(), RecoveryPurpose::Repair);
             return (!self.disk.is_installing_snapshot()).then_some(RecoveryScope {
                 tail_id,
@@ -289,7 +298,8 @@ impl Replica {
             RecoveryPurpose::Repair
         } else {
             let has_consent = self.takeover_tail_id.as_deref() == Some(&tail_id);
-            RecoveryPurpose::Takeover { may_take_commands: has_consent || self.tail_use == TailUse::Takeover }
+            let is_automatic = self.tail_use == TailUse::Takeover || self.is_bypassed_in(tail_id);
+            RecoveryPurpose::Takeover { may_take_commands: has_consent || is_automatic }
         };
         let scope = RecoveryScope { tail_id, holder: register.holder?, log_end: self.log.get_last_position(), purpose };
         (is_needed && !self.disk.is_installing_snapshot()).then_some(scope)
@@ -301,10 +311,12 @@ impl Replica {
     }
 
     fn find_appended_tail(&self, register: &Register) -> Option<(TailState, TailCheckResult)> {
+        self.find_appended_tail_by_id(TailId::from_register(register))
+    }
+
+    fn find_appended_tail_by_id(&self, tail_id: TailId) -> Option<(TailState, TailCheckResult)> {
         match *self.tail_recovery.as_deref()? {
-            TailRecovery { scope, phase: RecoveryPhase::Appended(state, result), .. }
-                if scope.tail_id == TailId::from_register(register) =>
-            {
+            TailRecovery { scope, phase: RecoveryPhase::Appended(state, result), .. } if scope.tail_id == tail_id => {
                 Some((state, result))
             }
             _ => None,

@@ -107,6 +107,8 @@ struct Tail {
     /// Set if this process has sealed the tail.
     ended_session: Option<Box<EndedSession>>,
     takeover_record: TakeoverRecord,
+    /// This process has received the first entry of the tail's epoch, which is a bypass epoch.
+    is_bypass: bool,
     /// The leader whose prefill has created the tail, which no register names.
     prefill_sender: Option<ProcessId>,
     /// This process has had an I/O error for the entries, so no later tail adopts them.
@@ -328,7 +330,7 @@ impl Holder {
     /// Reports the success of a [`HolderOutput::CallRecord`].
     pub fn handle_record_confirmed(&mut self, context: &mut HolderContext, key: TailKey, purpose: RecordPurpose) {
         let Some(Tail { stored, session, takeover_record, .. }) = self.tails.get_mut(&key) else { return };
-        if purpose == RecordPurpose::Takeover {
+        if matches!(purpose, RecordPurpose::Takeover | RecordPurpose::BypassTakeover) {
             if let TakeoverRecord::Pending(sender, request) = *takeover_record {
                 *takeover_record = TakeoverRecord::Confirmed;
                 self.handle_seal(context, sender, key, request);
@@ -423,10 +425,14 @@ impl Holder {
             mut entries,
         } = append;
         let is_new = self.may_create_tail(key, holder_boot_id) && previous == commit;
+        // It counts as a command. Its peer takes over from any complete tail (B4), so no reply needs the record.
+        let starts_bypass = entries.iter().any(|entry| entry.starts_bypass_epoch(key.tail_id.epoch));
         if is_new {
-            self.tails.insert(key, Tail::open(leader, previous, previous_checksum, &entries, time_mark_index));
+            let mut tail = Tail::open(leader, previous, previous_checksum, &entries, time_mark_index);
+            tail.session.iter_mut().filter(|_| starts_bypass).for_each(|session| session.gate = None);
+            self.tails.insert(key, tail);
         }
-        let Some(Tail { stored, session: Some(session), .. }) = self.tails.get_mut(&key) else {
+        let Some(Tail { stored, session: Some(session), is_bypass, .. }) = self.tails.get_mut(&key) else {
             return self.reject_append(context, leader, key);
         };
         let is_acceptable = session.leader == leader
@@ -446,8 +452,10 @@ impl Holder {
         }
         entries.drain(..stored_count as usize);
         session.acknowledgement.read_round = read_round;
-        let has_commands = stored.state.has_commands_with(&entries);
+        *is_bypass |= starts_bypass;
+        let has_commands = starts_bypass || stored.state.has_commands_with(&entries);
         let is_background = has_commands
+            && !starts_bypass
             && !stored.state.has_commands
             && session.gate.is_some()
             && entries.iter().all(|entry| !entry.is_command() || entry.index <= time_mark_index);
@@ -468,7 +476,8 @@ impl Holder {
         }
         session.checksum = entries.iter().fold(session.checksum, extend_checksum);
         let (mut base, is_gated) = (stored.base, session.gate.is_some() && has_commands != stored.state.has_commands);
-        if is_new {
+        // The peer flushes everything before a bypass epoch, so each such epoch trims the tail.
+        if is_new && !starts_bypass {
             base = self.adopt_earlier_tail(context, key, state, &mut entries).unwrap_or(base);
         }
         let is_retained = state.is_retained || context.can_start_retention(state, base, peer_index);
@@ -555,14 +564,15 @@ impl Holder {
         }
         self.seal_for_reader(context, key, sender);
         if request.is_takeover
-            && let Some(Tail { stored, takeover_record, .. }) = self.tails.get_mut(&key)
+            && let Some(Tail { stored, takeover_record, is_bypass, .. }) = self.tails.get_mut(&key)
             && stored.state.verification == Verification::Verified
             && *takeover_record != TakeoverRecord::Confirmed
         {
             if std::mem::replace(takeover_record, TakeoverRecord::Pending(sender, request))
                 == TakeoverRecord::NotRequested
             {
-                context.outputs.push(HolderOutput::CallRecord { key, purpose: RecordPurpose::Takeover });
+                let purpose = if *is_bypass { RecordPurpose::BypassTakeover } else { RecordPurpose::Takeover };
+                context.outputs.push(HolderOutput::CallRecord { purpose, key });
             }
             return;
         }
@@ -615,6 +625,7 @@ impl Tail {
             session: None,
             ended_session: None,
             takeover_record: TakeoverRecord::NotRequested,
+            is_bypass: false,
             prefill_sender: None,
             is_unreadable: false,
             is_degraded: false,

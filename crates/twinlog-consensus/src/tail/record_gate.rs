@@ -19,6 +19,8 @@ pub enum RecordPurpose {
     BackgroundCommand,
     /// A write, before a sealed tail is sent to the survivor's peer.
     Takeover,
+    /// The same for the tail of a bypass epoch, whose reply is not delayed after the write (B4).
+    BypassTakeover,
 }
 
 /// Limits the acknowledgements of a tail that was created without a command, until its first one is recorded.

@@ -176,8 +176,13 @@ impl World {
                 add_action(HolderAction::Restart { kind: RestartKind::Reboot, kept_write_count });
             }
             // T9's limit: the record shows no recent copy of a tail that has a command.
-            if node.memory_backup.is_some() && self.tail_use == TailUse::Repair && !is_replica_rolled_back {
-                add_action(HolderAction::SwapMemory);
+            if let Some(backup) = &node.memory_backup
+                && self.tail_use == TailUse::Repair
+                && !is_replica_rolled_back
+            {
+                // After a bypass that limit is the one of a pair: only a later record shows the copy.
+                let needs_record = self.history.has_bypassed && !backup.is_superseded;
+                add_action(if needs_record { HolderAction::WriteRecord } else { HolderAction::SwapMemory });
             }
             if node.space != TailSpace::Exhausted {
                 add_action(HolderAction::SetSpace(TailSpace::Exhausted));
@@ -212,6 +217,10 @@ impl World {
         actions.extend(replica.get_holder().map(|_| Action::Resign(index)));
         let may_consent = self.tail_use == TailUse::Repair && self.holders.iter().all(|holder| !holder.was_swapped);
         actions.extend(replica.get_tail_check().filter(|_| may_consent).map(|_| Action::AllowTakeover(index)));
+        let may_bypass = self.holders.iter().all(|holder| !holder.was_swapped) && !replica.is_bypassing_peer();
+        let is_settled = matches!(replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo));
+        actions.extend((may_bypass && is_settled).then_some(Action::Bypass(index)));
+        actions.extend(replica.is_bypassing_peer().then_some(Action::Fence(index)));
         let can_backfill = replica
             .get_holder_progress()
             .is_some_and(|progress| progress.base_index > replica.get_log().get_compacted_index());
@@ -357,6 +366,7 @@ impl World {
                 self.get_holder_mut(index).record_calls.iter_mut().for_each(|call| call.supersedes_backup = false);
                 self.get_holder_mut(index).memory_backup = Some(self.holders[index - FIRST_HOLDER].clone());
             }
+            HolderAction::WriteRecord => self.execute_holder_record_call(index, true, true)?,
             HolderAction::SwapMemory => self.swap_holder_memory(index)?,
             HolderAction::InvalidateDisk(verdict) => {
                 self.get_history_mut().has_lost_storage = true;
@@ -507,14 +517,24 @@ impl World {
 
     fn call_holder_record(&mut self, index: NodeIndex, call_index: usize) -> Result<(), String> {
         let RecordCall { key, purpose, supersedes_backup } = self.get_holder_mut(index).record_calls.remove(call_index);
-        if purpose != RecordPurpose::ReadRound {
+        self.execute_holder_record_call(index, purpose != RecordPurpose::ReadRound, supersedes_backup)?;
+        self.call_holder(index, |holder, context| holder.handle_record_confirmed(context, key, purpose));
+        Ok(())
+    }
+
+    fn execute_holder_record_call(
+        &mut self,
+        index: NodeIndex,
+        is_write: bool,
+        supersedes_backup: bool,
+    ) -> Result<(), String> {
+        if is_write {
             self.flush_holder(index)?;
         }
         self.read_holder_record(index)?;
         if let Some(backup) = self.get_holder_mut(index).memory_backup.as_mut().filter(|_| supersedes_backup) {
             Arc::make_mut(backup).is_superseded = true;
         }
-        self.call_holder(index, |holder, context| holder.handle_record_confirmed(context, key, purpose));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Scripted races of the consensus code. Every step also checks the safety properties of the model.
 
+mod bypass;
 mod elections;
 mod forgotten_leader;
 mod late_replies;

@@ -389,3 +389,35 @@ fn read_does_not_wait_for_the_record_write_of_a_background_command() {
         (expected_count, expected_index)
     );
 }
+
+#[test]
+fn reverted_survivor_that_a_takeover_deposes_replaces_its_unconfirmed_entry() {
+    let mut group = TestGroup::start_tail_epoch(Takeover);
+    group.run(Action::BackUpMemory(A));
+    group.assert_commits(A);
+    group.hold(Hold::MessagesBetween { source: HOLDER, destination: A });
+    group.run(Action::RevertMemory(A));
+    group.run(Action::Append(A));
+    group.campaign_alone(B);
+    group.connect_and_pair(B, A);
+    group.assert_paired(B);
+}
+
+/// Walk 144474. The survivor keeps the first reply for its whole campaign, and its terms void each vote of the peer.
+#[test]
+#[ignore = "expected failure: a candidate asks its holder only once"]
+fn group_elects_a_leader_after_its_holder_has_started_on_an_old_copy_and_then_on_a_current_one() {
+    let mut group = TestGroup::start_with_holders(2, Repair);
+    group.run(Action::Fence(A));
+    group.run(Action::Disconnect(A, B));
+    group.hold(Hold::Replies(B));
+    group.campaign_alone(B);
+    (0..2).for_each(|_| group.run(group.list_held_actions(Hold::Replies(B))[0]));
+    group.run(Action::Holder(HOLDER, HolderAction::BackUpDisk));
+    group.restart_holder(RestartKind::DetectedOldDisk);
+    group.run(Action::Connect(A, B));
+    group.release(Hold::Replies(B));
+    group.campaign_alone(A);
+    group.restart_holder(RestartKind::OldDisk);
+    group.run(Action::CheckLiveness);
+}
