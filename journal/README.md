@@ -32,6 +32,8 @@ One file for each design decision, with the options that were tried and their fi
 - [Who may delete a tail](protocol/deletion-of-tails.md)
 - [Background commands in a tail](protocol/background-commands.md)
 - [A pair leaves its tails without the witness](protocol/release-of-sealed-tails.md)
+- [The first command of a tail](protocol/first-command.md)
+- [A slow machine leaves the commit path](protocol/bypass-epochs.md)
 
 ## The node and the commit path
 
