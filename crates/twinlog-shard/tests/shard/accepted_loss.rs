@@ -14,7 +14,11 @@ fn start_group() -> ShardPair {
 
 /// Restores the log of `source`, followed by the acceptance of the loss of its offsets below `end_offset`.
 fn restore_with_acceptance(source: &mut ShardPair, end_offset: u64) -> ShardPair {
-    let request = api::ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() };
+    let request = api::ReadEntriesRequest {
+        max_bytes: 1 << 20,
+        max_format_version: twinlog_core::ClusterVersion::NEWEST.get_number(),
+        ..Default::default()
+    };
     let call_id = source.start_call(LEADER, request);
     let Some(Reply::ReadEntries(page)) = source.find_reply(call_id) else { panic!("the read of entries has failed") };
     let mut encoder = CommandEncoder::default();

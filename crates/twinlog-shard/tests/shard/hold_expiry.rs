@@ -19,7 +19,11 @@ fn expiry_of_many_holds_of_a_closed_account_leaves_room_for_the_other_records_of
     pair.run_for(Duration::from_secs(3));
     let call_id = pair.start_call(
         LEADER,
-        api::ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() },
+        api::ReadEntriesRequest {
+            max_bytes: 1 << 20,
+            max_format_version: twinlog_core::ClusterVersion::NEWEST.get_number(),
+            ..Default::default()
+        },
     );
     let Some(Reply::ReadEntries(page)) = pair.find_reply(call_id) else { panic!("the read of entries has failed") };
     let count_records = |bytes| match Command::parse(bytes) {

@@ -6,10 +6,9 @@ use crate::*;
 
 const WINDOW: Duration = Duration::from_secs(40);
 
-fn start_pair(format_version: u32) -> ShardPair {
+fn start_pair() -> ShardPair {
     let config = StorageConfig { checkpoint_bytes: 8 << 10, ..StorageConfig::default() };
     let mut pair = ShardPair::new(1, Duration::ZERO, &config, |metadata| {
-        metadata.format_version = format_version;
         metadata.retention.get_or_insert_default().idempotency_window_ms = WINDOW.as_millis() as u64;
     });
     pair.run_for(Duration::from_secs(2));
@@ -25,7 +24,7 @@ fn trim_log(pair: &mut ShardPair) {
 
 #[test]
 fn answer_near_the_end_of_the_window_also_holds_for_a_delayed_attempt() {
-    let mut pair = start_pair(5);
+    let mut pair = start_pair();
     for (key, delta) in [("declined", -5), ("applied", 100), ("mismatched", 1), ("unused", 1)] {
         pair.start_call(LEADER, create_payment(key, delta));
     }
@@ -48,9 +47,9 @@ fn answer_near_the_end_of_the_window_also_holds_for_a_delayed_attempt() {
 }
 
 #[test]
-fn repeats_log_one_renewal_only_for_an_old_key_at_version_5() {
-    for (format_version, age, expected_count) in [(5, WINDOW / 4, 0), (5, WINDOW * 3 / 4, 1), (4, WINDOW * 3 / 4, 0)] {
-        let mut pair = start_pair(format_version);
+fn repeats_log_one_renewal_only_for_an_old_key() {
+    for (age, expected_count) in [(WINDOW / 4, 0), (WINDOW * 3 / 4, 1)] {
+        let mut pair = start_pair();
         pair.start_call(LEADER, create_payment("a", 5));
         pair.run_for(age);
         let get_last_index =
@@ -60,6 +59,6 @@ fn repeats_log_one_renewal_only_for_an_old_key_at_version_5() {
             let call_id = pair.start_call(LEADER, create_payment("a", 5));
             assert!(pair.get_append_reply(call_id).deduplicated);
         }
-        assert_eq!(get_last_index(&pair) - previous_index, expected_count, "version {format_version}, age {age:?}");
+        assert_eq!(get_last_index(&pair) - previous_index, expected_count, "age {age:?}");
     }
 }

@@ -25,11 +25,9 @@ fn count_producers(pair: &ShardPair) -> (usize, u64) {
 }
 
 /// Applies `request` at 2 s, and runs until its producer is gone at 22 s.
-fn start_with_idle_producer(request: api::AppendRequest, format_version: u32) -> ShardPair {
+fn start_with_idle_producer(request: api::AppendRequest) -> ShardPair {
     let config = ShardConfig { producer_idle_timeout: IDLE_TIMEOUT, ..Default::default() };
-    let mut pair = ShardPair::with_shard_config(1, Duration::ZERO, &Default::default(), &config, |metadata| {
-        metadata.format_version = format_version
-    });
+    let mut pair = ShardPair::with_shard_config(1, Duration::ZERO, &Default::default(), &config, |_| {});
     pair.run_for(Duration::from_secs(2));
     let call_id = pair.start_call(LEADER, request);
     assert_eq!(pair.get_append_reply(call_id).balances, [1]);
@@ -55,7 +53,7 @@ fn ten_thousand_producers_of_one_group_do_not_expire() {
 
 #[test]
 fn forgotten_producer_leaves_no_state_and_continues_without_a_second_outcome() {
-    let mut pair = start_with_idle_producer(create_append("a", 1, 3), 5);
+    let mut pair = start_with_idle_producer(create_append("a", 1, 3));
     assert_eq!(count_producers(&pair), (0, 0));
     for request in [create_append("a", 1, 3), api::AppendRequest { confirmed_sequence: 0, ..create_append("a", 2, 22) }]
     {
@@ -71,12 +69,10 @@ fn forgotten_producer_leaves_no_state_and_continues_without_a_second_outcome() {
 }
 
 #[test]
-fn producer_expires_permanently_without_a_time_with_a_future_time_or_at_version_4() {
+fn producer_expires_permanently_without_a_time_or_with_a_future_time() {
     let untimed_request = api::AppendRequest { first_attempt_ms: 0, ..create_append("a", 1, 2) };
-    for (request, format_version) in
-        [(untimed_request, 5), (create_append("a", 1, 4), 5), (create_append("a", 1, 2), 4)]
-    {
-        let mut pair = start_with_idle_producer(request.clone(), format_version);
+    for request in [untimed_request, create_append("a", 1, 4)] {
+        let mut pair = start_with_idle_producer(request.clone());
         assert_eq!(count_producers(&pair), (0, 2));
         let call_id = pair.start_call(LEADER, request);
         assert_eq!(pair.get_error(call_id).code(), api::ErrorCode::ProducerExpired);

@@ -268,32 +268,16 @@ fn leader_with_outdated_metadata_changes_no_channel_behind_a_generation_fence() 
 }
 
 #[test]
-#[ignore = "expected failure: a generation fence needs format version 6"]
-fn leader_with_outdated_metadata_logs_no_late_credit_before_the_finalization() {
-    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 5);
-    pair.report_recovery_of_source();
-    pair.execute_call(LEADER, api::ReconcileRequest { generation: 1, min_generation_sum: 2, ..Default::default() });
-    pair.fail_over_to(FOLLOWER);
-    pair.run_for(SECOND);
-    pair.start_call(FOLLOWER, create_delivery());
-    pair.run_for(SECOND);
-    assert_eq!(pair.get_balance(0, "bob"), None);
-}
-
-#[test]
-fn correction_of_release_0_5_is_refused_from_format_version_6() {
-    for (format_version, has_read_debit_copies, expected_code) in
-        [(5, false, None), (6, true, None), (6, false, Some(ErrorCode::InvalidArgument))]
-    {
-        let mut pair =
-            ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = format_version);
+fn correction_of_release_0_5_is_refused() {
+    for (has_read_debit_copies, expected_code) in [(true, None), (false, Some(ErrorCode::InvalidArgument))] {
+        let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
         pair.report_recovery_of_source();
         let position = Some(api::ChannelPosition { group: 1, ..Default::default() });
         let correction = Some(api::ChannelCorrection { position, source_generation: 2, ..Default::default() }.into());
         let request = api::ReconcileRequest { generation: 1, correction, has_read_debit_copies, ..Default::default() };
         let reply = pair.execute_call(LEADER, request);
         let code = if let Reply::Error(error) = &reply { Some(error.code()) } else { None };
-        assert_eq!(code, expected_code, "format_version {format_version}: {reply:?}");
+        assert_eq!(code, expected_code, "{reply:?}");
     }
 }
 
@@ -456,20 +440,6 @@ fn correction_with_a_logical_time_in_microseconds_is_refused() {
 }
 
 #[test]
-fn format_version_4_rejects_transfers_and_seals() {
-    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 4);
-    let requests: [Request; 3] = [
-        create_transfer("1", [create_credit(1, "bob", 1)]).into(),
-        api::SealRequest::default().into(),
-        api::ListCreditsRequest::default().into(),
-    ];
-    for request in requests {
-        let reply = pair.execute_call(LEADER, request);
-        assert!(matches!(&reply, Reply::Error(error) if error.code() == ErrorCode::UpgradeNotFinalized), "{reply:?}");
-    }
-}
-
-#[test]
 fn message_of_another_cluster_or_with_a_flipped_bit_is_rejected() {
     let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.cluster_id = 7);
     let cases = [(7_u64, 0, None), (8, 0, Some(ErrorCode::PermissionDenied)), (7, 1, Some(ErrorCode::InvalidArgument))];
@@ -531,22 +501,17 @@ fn holds_expire_after_their_timeouts_once_clocks_that_were_ahead_are_corrected()
 }
 
 #[test]
-fn transfer_above_the_size_limit_of_version_6_is_refused_only_if_it_is_no_repeat() {
+fn transfer_above_the_size_limit_is_refused() {
     use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_VALUE_BYTES};
-    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |metadata| metadata.format_version = 5);
-    let create_request = |key| AppendRequest {
+    let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
+    let request = AppendRequest {
         records: [MAX_VALUE_BYTES, MAX_APPEND_BYTES - MAX_VALUE_BYTES]
             .map(|size| NewRecord::put("", vec![0; size]))
             .into(),
-        ..create_transfer(key, [create_credit(0, "bob", 30)])
+        ..create_transfer("large", [create_credit(0, "bob", 30)])
     };
-    assert_eq!(pair.execute_transfer(create_request("old")), Ok(vec![Applied]));
-    let mut metadata = pair.runtime.block_on(pair.witness.get_metadata()).unwrap().unwrap().metadata;
-    (metadata.version, metadata.format_version) = (metadata.version + 1, 6);
-    pair.nodes.iter_mut().for_each(|node| node.inputs.push(Input::Metadata(metadata.clone().into())));
-    assert_eq!(pair.execute_transfer(create_request("old")), Ok(vec![Applied]));
-    assert_eq!(pair.execute_transfer(create_request("new")), Err(ErrorCode::InvalidArgument));
-    assert_eq!(pair.get_balance(0, "bob"), Some(30));
+    assert_eq!(pair.execute_transfer(request), Err(ErrorCode::InvalidArgument));
+    assert_eq!(pair.get_balance(0, "bob"), None);
 }
 
 #[test]

@@ -32,7 +32,11 @@ async fn restore_omits_the_idempotency_keys_that_have_expired() {
     TrimReply::try_from(client.execute(trim, CONDITION_TIMEOUT).await).unwrap();
     // A repeat would renew its key, so only the log shows the expiry.
     let has_expired = async || {
-        let request = ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() };
+        let request = ReadEntriesRequest {
+            max_bytes: 1 << 20,
+            max_format_version: twinlog_proto::format::ClusterVersion::NEWEST.get_number(),
+            ..Default::default()
+        };
         let page = ReadEntriesReply::try_from(client.execute(request, CONDITION_TIMEOUT).await).unwrap();
         page.commands
             .iter()

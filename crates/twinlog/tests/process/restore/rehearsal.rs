@@ -94,7 +94,11 @@ async fn compact_groups(client: &Client) {
     let compact_group = async |group| {
         let before_offset = client.get_offset_range(group).await.unwrap().end;
         client.trim(TrimRequest { group, before_offset, ..Default::default() }).await.unwrap();
-        let request = twinlog_proto::v1::ReadEntriesRequest { group, max_format_version: 6, ..Default::default() };
+        let request = twinlog_proto::v1::ReadEntriesRequest {
+            group,
+            max_format_version: twinlog_proto::format::ClusterVersion::NEWEST.get_number(),
+            ..Default::default()
+        };
         let is_compacted = async || {
             let reply = twinlog_proto::v1::ReadEntriesReply::try_from(client.execute(request, CONDITION_TIMEOUT).await);
             reply.unwrap().compacted_offset > 0

@@ -88,7 +88,11 @@ async fn restored_group_keeps_its_records_until_all_groups_are_repaired() {
     let client = original.connect_client().await;
     let deposit = AppendRequest::new_transfer(Payer::new_external("bank"), [Credit::new("alice", 5).with_group(1)]);
     client.append(AppendRequest { group: Some(0), ..deposit }.with_idempotency_key("deposit")).await.unwrap();
-    let request = ReadEntriesRequest { max_bytes: 1 << 20, max_format_version: 6, ..Default::default() };
+    let request = ReadEntriesRequest {
+        max_bytes: 1 << 20,
+        max_format_version: twinlog_proto::format::ClusterVersion::NEWEST.get_number(),
+        ..Default::default()
+    };
     let page = ReadEntriesReply::try_from(client.execute(request, CONDITION_TIMEOUT).await).unwrap();
     let (mut stream, encoder) = (RestoreStream::new(1 << 20, 0, |_| false, None), &mut CommandEncoder::default());
     for (index, command) in page.indexes.iter().zip(&page.commands) {
