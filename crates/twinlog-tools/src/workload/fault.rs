@@ -82,7 +82,7 @@ pub struct FaultSpec {
     pub jitter_ms: Option<f64>,
     /// The bandwidth of each direction, in Mbit/s
     #[arg(long)]
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub mbit_per_s: Option<f64>,
     /// Delay the reads and writes of data files instead of flushes, so that the WAL works
     #[arg(long)]
