@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle};
 use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CopierStatus, CreationOptions};
+use twinlog_consensus::GroupId;
 use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
 };
@@ -220,7 +221,9 @@ impl Simulation {
     fn send_backup_calls(&mut self, state: &mut SimulatedBackup) {
         for QueuedCall { group, attempt_count, request, sender } in state.queued_calls.try_iter() {
             let node_ids = Vec::from_iter(self.get_metadata().groups[group as usize].list_node_ids());
-            for offsets in Vec::from_iter(node_ids.iter().flat_map(|node_id| self.list_lost_offsets(*node_id, group))) {
+            let processes = node_ids.iter().filter_map(|node_id| self.get_process(*node_id));
+            let ranges = processes.flat_map(|process| process.shard.get_storage().iterate_lost_ranges(GroupId(group)));
+            for offsets in Vec::from_iter(ranges) {
                 self.checker.lost_ranges.insert((group, offsets.start, offsets.end));
             }
             let (operation_id, node_id) =

@@ -63,8 +63,13 @@ impl Storage {
 
     /// Returns the offsets of the records that this replica has given up, in ascending order.
     pub fn list_lost_offsets(&self, group_id: GroupId) -> Vec<Range<u64>> {
+        self.iterate_lost_ranges(group_id).filter(|offsets| !offsets.is_empty()).collect()
+    }
+
+    /// Iterates over the offsets of all lost ranges. One whose entries have no record, such as refusals, is empty.
+    pub fn iterate_lost_ranges(&self, group_id: GroupId) -> impl Iterator<Item = Range<u64>> {
         let ranges = self.context.get_log(group_id).map_or(&[][..], |log| log.stored.layout.losses.get_ranges());
-        ranges.iter().map(|range| range.offsets.clone()).filter(|offsets| !offsets.is_empty()).collect()
+        ranges.iter().map(|range| range.offsets.clone())
     }
 
     /// Iterates over the indexes of the lost ranges whose loss no operator has accepted.
