@@ -38,7 +38,7 @@ A run of 4,000 storage seeds had neither failed nor ended after 38 minutes.
 | Seeds | Failure | State |
 |---|---|---|
 | 28, such as `--transfers` 5002260 | A group is not paired within the bound. | Not diagnosed one by one. [Earlier ones](../bugs/seeds-that-miss-a-time-bound.md) were slow steps of a catch-up on a small disk. |
-| `--consumers` 5000121, `--histories` 5002201 | A cut leaves solo leaders in both racks. | Not diagnosed. An earlier one was [a wrong clock](../bugs/wrong-clock-voids-takeover-claim.md). |
-| `--backup` 5009460 | A snapshot lacks two idempotency keys. | By its trace, an error of the checker, which ignores a lost range that has only declines. The backup reports that loss. The checker is unchanged. |
-| `--transfers` 8005853 | A hold expires 283 ms early, after a clock step and a power loss of one node. | Not diagnosed, and without a test of its own. It resembles `rebooted_successor_expires_holds`, and fails at 55757431 too. |
+| `--consumers` 5000121, `--histories` 5002201 | A cut leaves solo leaders in both racks. | The first is [a wrong clock](../bugs/wrong-clock-voids-takeover-claim.md) of the claim's writer. In the second, a node counted a peer that it had never heard as silent for 0 ms. So a claim was recent for only twice `max_clock_offset`, there 40 ms, and it replaced one of 71 ms. |
+| `--backup` 5009460 | A snapshot lacks two idempotency keys. | By its trace, an error of the checker, which ignores a lost range that has only declines. The backup reports that loss. The checker of 0.7.0 counts such ranges. |
+| `--transfers` 8005853 | A hold expires 283 ms early, after a clock step and a power loss of one node. | The leader's clock went from 450 ms behind to 450 ms ahead in its reboot. [Fixed in 0.7.0](../ledger/measured-downtime.md#holds). |
 | `--transfers` 5009826 and 7001893 | A hang, and an early deadline | Fixed |

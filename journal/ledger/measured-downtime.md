@@ -23,10 +23,18 @@ Only those in bold were built.
 | The leader logs a mark in each idle group at each pairing | An entry per group and restart, which must also precede each handover. |
 | A node adopts its peer's lowest clock and first confirmation as its own | The lag of one step forward would pass from boot to boot for ever, and extend holds at each failover. |
 | Use the report of any node | It may never have seen the clock that has stamped the log, so a consumer could skip records. |
-| **The first frames of a link say for how long the sender has tracked the time, and its lowest clock in that period** | Only the downtime uses it, only from the group's other replica, and only after a confirmed mark. |
+| **The first frames of a link say for how long the sender has tracked the time, and its lowest clock in that period** | It counts only from the group's other replica, and shortens a downtime only after a confirmed mark. |
 
 A node returns a peer's earlier period to it for two hours, so that a rolling reboot loses no time. An idle group with an unlogged downtime logs its next mark after a sixteenth of the shortest age.
 With the hourly one, a group that reboots more often would never age.
+
+## Holds
+
+A leader whose clock was 450 ms behind, which is tolerated, rebooted with a right one and led again. It counted the difference as elapsed, and a hold expired that much early.
+The simulator had found it once in 108,000 seeds, and `tolerated_step_during_the_reboot_of_a_leader_expires_no_hold` repeats it. Only the peer had seen the earlier clock.
+
+So a leader that has not tracked the time since the last entry takes the lowest clock from its peer's report, and logs the difference as a step. That difference is limited to three times `max_clock_offset`.
+The report also omits each earlier step forward of both racks, which would otherwise extend the holds of an idle group by up to an hour at each reboot.
 
 ## Costs
 

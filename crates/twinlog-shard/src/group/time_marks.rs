@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::CommitMode;
+use twinlog_consensus::{CommitMode, NodeId};
 use twinlog_core::ClusterVersion;
 use twinlog_proto::v1::{AgeBound, TimePeriod};
 use twinlog_state_machine::{AgeLimit, AppliedState, ClockReading, TimeMark, TimeMarkCommand};
@@ -51,7 +51,12 @@ impl Group {
             self.get_time_since_mark_ms(context),
             &context.clock,
             context.now,
+            || self.get_peer_node_id(),
         )
+    }
+
+    fn get_peer_node_id(&self) -> Option<NodeId> {
+        self.replica.get_peer().map(|peer| peer.node_id)
     }
 
     /// Returns which entries are certainly older than `age`. Whatever deletes by age must use it instead of a clock.
@@ -73,8 +78,7 @@ impl Group {
 
     fn compute_downtime_ms(&self, context: &ShardContext, time: GroupTime) -> i64 {
         let (state, elapsed_ms) = (self.get_newest_state(context), self.get_time_since_mark_ms(context));
-        let peer_id = self.replica.get_peer().map(|peer| peer.node_id);
-        time.compute_downtime_ms(state, elapsed_ms, &context.clock, context.now, peer_id)
+        time.compute_downtime_ms(state, elapsed_ms, &context.clock, context.now, self.get_peer_node_id())
     }
 
     /// Returns the timestamp below which entries are certainly older than `age`, or seem so by their timestamps.

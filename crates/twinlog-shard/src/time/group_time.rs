@@ -20,9 +20,16 @@ pub(crate) struct GroupTime {
 }
 
 impl GroupTime {
-    /// `state` is the end of the log, whose last time mark is at least `elapsed_ms` old.
+    /// `state` is the end of the log, whose last time mark is at least `elapsed_ms` old. `get_peer_id` returns the node of the
+    /// other replica.
     #[inline]
-    pub fn new(state: &AppliedState, elapsed_ms: u64, clock: &NodeClock, now: Now) -> Self {
+    pub fn new(
+        state: &AppliedState,
+        elapsed_ms: u64,
+        clock: &NodeClock,
+        now: Now,
+        get_peer_id: impl FnOnce() -> Option<NodeId>,
+    ) -> Self {
         let (unix_ms, has_confirmed_origin) = (clock.estimate_unix_ms(now), clock.has_confirmed_origin());
         let marks = state.get_time_marks();
         let Some(reading) = marks.get_clock_reading() else {
@@ -36,10 +43,17 @@ impl GroupTime {
         // clock of the mark, the two can differ by their tolerated offsets.
         let is_compared = clock.has_been_confirmed() && marks.get_last().is_some_and(|mark| mark.is_confirmed());
         let error_ms = if is_compared { 0 } else { marks.get_age_error_ms().max(clock.get_age_error_ms()) };
-        let min_unix_ms = clock.get_min_unix_ms(now).filter(|_| reading.has_confirmed_origin && !reading.stops_time);
-        let min_unix_ms = min_unix_ms.unwrap_or(0).saturating_sub(error_ms);
         let min_time_ms = state.get_min_group_time_ms();
-        let expected_ms = reading.time_ms.saturating_add(elapsed_ms).max(min_unix_ms).max(min_time_ms);
+        let measured_ms = reading.time_ms.saturating_add(elapsed_ms).max(min_time_ms);
+        let own_time = clock.get_own_tracked_time(now).filter(|_| reading.has_confirmed_origin && !reading.stops_time);
+        let min_unix_ms = own_time.filter(|time| time.min_unix_ms > measured_ms).map_or(0, |time| {
+            // After a reboot, only the peer has seen the clock that has stamped the last entry.
+            let has_rebooted = time.advance_time_ms(min_time_ms) < time.min_unix_ms;
+            let peer_time = has_rebooted.then(|| clock.get_peer_tracked_time(now, get_peer_id()?)).flatten();
+            // A larger lag is that of an earlier step of both racks, which the log has.
+            peer_time.unwrap_or(time).min_unix_ms.max(time.min_unix_ms.saturating_sub(clock.get_age_error_ms()))
+        });
+        let expected_ms = measured_ms.max(min_unix_ms.saturating_sub(error_ms));
         // An unconfirmed clock that is behind the log is no evidence against it.
         let time_ms = if has_confirmed_origin { unix_ms } else { unix_ms.max(expected_ms) };
         let needs_mark =
@@ -121,7 +135,7 @@ mod tests {
             let now = Now { unix_ms: time_ms + difference_ms, ..Now::default() };
             let mut clock = NodeClock::new(now, Duration::from_millis(500), None);
             clock.restore_saved_time(now, crate::SavedTime { unix_ms: now.unix_ms, lag_ms: 0, tracked_ms: 0 });
-            let time = GroupTime::new(&state, 0, &clock, now);
+            let time = GroupTime::new(&state, 0, &clock, now, || None);
             assert_eq!(time.step_ms, expected_step_ms);
             // For a consumer, only the time before the node's first confirmation is a jump.
             for (tracked_ms, expected_jump_ms) in [(100, difference_ms - 100), (difference_ms, 0)] {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinlog_proto::v1::{AppendRequest, NewHold, NewRecord, Payer, call::Request, call_reply::Result as CallResult};
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Violation};
+use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
 
@@ -330,6 +330,20 @@ fn step_during_a_reboot_of_both_replicas_expires_no_hold() -> TestResult {
     }
     set_clocks(&mut simulation, 60_000)?;
     expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND * 2, 1)
+}
+
+#[test]
+fn tolerated_step_during_the_reboot_of_a_leader_expires_no_hold() -> TestResult {
+    let mut simulation = start_with_transfers()?;
+    simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: -450 });
+    simulation.run_for(SECOND * 6)?;
+    assert_eq!(simulation.find_pair(0), Some([NODE_A, NODE_B]));
+    open_hold(&mut simulation, "order")?;
+    // The follower cannot take over, which would log the difference of the two clocks.
+    simulation.inject_fault(Fault::Cut { from: Target::Node(NODE_B), to: Target::Store }, SECOND * 2);
+    simulation.inject_fault(Fault::PowerLoss { node_id: NODE_A }, SECOND / 100);
+    simulation.start_fault(Fault::WrongClock { node_id: NODE_A, error_ms: 0 });
+    expect_expiries(&mut simulation, HOLD_TIMEOUT - SECOND / 10, 1)
 }
 
 #[test]
