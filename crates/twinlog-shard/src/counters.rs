@@ -57,6 +57,10 @@ define_counters! {
     stale_register_replies,
     catch_up_bytes,
     bulk_transfers,
+    /// Barriers after a rack cut that this node has coordinated and released (X23).
+    credit_barriers,
+    /// How often such a barrier has stopped to wait for debits that the other rack lacked.
+    credit_barrier_timeouts,
     witness_probes,
     /// Reads and writes of the node's record.
     witness_record_calls,

@@ -12,6 +12,7 @@ mod channels;
 mod config;
 mod context;
 mod counters;
+mod credit_order;
 mod damage;
 mod event_log;
 mod group;

@@ -216,6 +216,15 @@ pub enum Event {
     },
 }
 
+/// How far an outgoing transfer is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferProgress {
+    /// The receiver has requested the chunk after this index.
+    pub received_index: LogIndex,
+    /// The end of the snapshot.
+    pub last_index: LogIndex,
+}
+
 /// How a transfer ended, on its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferOutcome {

@@ -1,4 +1,4 @@
-# Expected failure: a catch-up copies credits before their debits (journal/ledger/credits-wait-for-both-racks.md)
+# Covered by: loss_of_the_winning_rack_during_the_copy_reverses_no_credit
 """The loss of the winning rack during the catch-up after a cut overdraws payees.
 
 Steps, on 8 nodes with 16 groups and default settings, for each time in LOSS_DELAYS_S or in the arguments:

@@ -370,6 +370,10 @@ impl Simulation {
         if !self.has_checks() {
             return Ok(());
         }
+        // A follower without space for its backlog holds nothing.
+        if self.has_limited_disk() {
+            self.checker.excuse_rack_order(self.now);
+        }
         let node = &mut self.nodes[key.node_id as usize];
         let Some(Process { shard, view, logged_statuses, .. }) = node.process.as_deref_mut() else { return Ok(()) };
         self.checker.observe_storage(
@@ -402,6 +406,7 @@ impl Simulation {
             }
         }
         if self.config.transfer_share > 0.0 {
+            self.checker.check_rack_order(self.now, NodeId(key.node_id), shard)?;
             self.checker.check_new_transfers(self.config.allows_lost_records)?;
         }
         self.update_damaged_groups(key.node_id);

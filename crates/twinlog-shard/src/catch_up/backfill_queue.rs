@@ -83,9 +83,9 @@ impl BackfillQueue {
         Some(group_id)
     }
 
-    /// Delays the next part by the `duration` that the last one takes at the rate limit.
+    /// Delays the next part by at least `duration`.
     pub fn delay_next_part(&mut self, now: MonotonicTime, duration: Duration) {
-        self.next_part_at = now + duration;
+        self.next_part_at = self.next_part_at.max(now + duration);
     }
 
     pub fn await_base(&mut self, now: MonotonicTime, base_index: LogIndex) {

@@ -1,27 +1,323 @@
-//! The catch-up state that the groups of a node share.
+//! Decides when a node sends which backlog, so that the commits on the same link and disks stay fast.
+//!
+//! Groups queue tasks, and the shard performs the [`Grant`]s. Peers take turns. Entries share one budget, which protects the
+//! WAL of their receivers, and all bytes for the other rack share another, which follows the queue of the rack link.
 
 mod backfill_queue;
-mod transfer_queue;
+mod budget;
+mod fragments;
+mod peer_queue;
+mod rack_link;
+mod running_transfers;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use twinlog_consensus::{Entry, GroupId, MonotonicTime, NodeId, ReplicaId};
+use bytes::Bytes;
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ReplicaId};
 use twinlog_storage::ReadId;
 
 use self::backfill_queue::BackfillQueue;
-use self::transfer_queue::TransferQueue;
+use self::budget::ByteBudget;
+pub(crate) use self::peer_queue::Priority;
+use self::peer_queue::{MAX_REFUND_BYTES, PeerQueue, Task, TaskKind};
+use self::rack_link::RackLinkPacer;
+use self::running_transfers::{RunningTransfers, classify_transfer};
+use crate::config::ShardConfig;
+use crate::interface::{ConnectionKind, LinkId};
+use crate::peers::PeerTable;
 
-/// The catch-up state of the node.
-#[derive(Default)]
+/// The most disk reads for catch-up in flight.
+const MAX_ENTRY_READ_COUNT: usize = 16;
+/// A bulk message up to this size is a request or a short answer, which need not wait for the budget.
+const MAX_UNPACED_MESSAGE_BYTES: usize = 128;
+/// The state of a peer is dropped after this time without a send.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(4);
+
+/// A peer, and whether the sends to it are paced by the rack link.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub node_id: NodeId,
+    pub is_paced: bool,
+}
+
+/// What the shard must do now.
+pub(crate) enum Grant {
+    /// Send about `max_bytes`, and call [`CatchUpScheduler::finish_grant`].
+    Entries {
+        group_id: GroupId,
+        follower: ReplicaId,
+        max_bytes: usize,
+    },
+    Transfer {
+        group_id: GroupId,
+        follower: ReplicaId,
+    },
+    BulkFrame {
+        node_id: NodeId,
+        frame: Bytes,
+    },
+    DelayProbe {
+        node_id: NodeId,
+    },
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Probe,
+    StartTransfer(TaskKind, Task),
+    SendEntries(Task),
+    SendBulkFrame,
+}
+
 pub(crate) struct CatchUpScheduler {
-    pub next_round_at: MonotonicTime,
-    /// The time of the first round after a pause.
-    pub rounds_started_at: MonotonicTime,
-    /// The node of the last round, so that peers are served round-robin.
-    pub last_node_id: NodeId,
-    pub(super) entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
-    pub(super) transfers: TransferQueue,
-    pub(super) backfills: BackfillQueue,
-    /// An empty buffer that is reused for reads of entries.
-    pub(super) entry_buffer: Vec<Entry>,
+    peers: BTreeMap<NodeId, PeerQueue>,
+    /// The peers of the last send and of the last probe. Those after them go first.
+    last_node_ids: [NodeId; 2],
+    /// Alternates, so that neither entries nor bulk frames take the whole budget.
+    prefers_entries: bool,
+    entry_budget: ByteBudget,
+    rack_link: RackLinkPacer,
+    transfers: RunningTransfers,
+    entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
+    backfills: BackfillQueue,
+}
+
+impl CatchUpScheduler {
+    pub fn new(config: &ShardConfig) -> Self {
+        Self {
+            peers: BTreeMap::new(),
+            last_node_ids: Default::default(),
+            prefers_entries: false,
+            entry_budget: ByteBudget::new(config.catch_up_bytes_per_second as f64),
+            rack_link: RackLinkPacer::default(),
+            transfers: RunningTransfers::default(),
+            entry_reads: BTreeMap::new(),
+            backfills: BackfillQueue::default(),
+        }
+    }
+
+    pub fn enqueue_entries(&mut self, route: Route, group_id: GroupId, follower: ReplicaId, priority: Priority) {
+        self.get_peer(route).get_tasks_mut(TaskKind::Entries).insert(Task {
+            priority: Reverse(priority),
+            group_id,
+            follower,
+        });
+    }
+
+    pub fn enqueue_transfer(&mut self, route: Route, group_id: GroupId, follower: ReplicaId, priority: Priority) {
+        let tasks = self.get_peer(route).get_tasks_mut(classify_transfer(priority.backlog_bytes));
+        tasks.insert(Task { priority: Reverse(priority), group_id, follower });
+    }
+
+    /// Queues a message of storage for the bulk connection, or returns it if it need not wait.
+    pub fn enqueue_bulk_message(&mut self, route: Route, peers: &PeerTable, message: Bytes) -> Option<Bytes> {
+        let is_queue_empty = self.peers.get(&route.node_id).is_none_or(|peer| peer.bulk_queue.is_empty());
+        if is_queue_empty && (!route.is_paced || message.len() <= MAX_UNPACED_MESSAGE_BYTES) {
+            return Some(message);
+        }
+        let queue = &mut self.get_peer(route).bulk_queue;
+        queue.set_link(peers.find_link_id(route.node_id, ConnectionKind::Bulk));
+        queue.push_message(message);
+        None
+    }
+
+    /// Returns the message of storage that a `frame` of the bulk connection is or completes.
+    pub fn reassemble_message(
+        &mut self,
+        node_id: NodeId,
+        link_id: LinkId,
+        frame: Bytes,
+    ) -> Result<Option<Bytes>, String> {
+        self.peers.entry(node_id).or_default().reassembly.add_frame(link_id, frame)
+    }
+
+    /// Lets a follower on `node_id` that is behind receive the `byte_count` bytes of a new entry beyond the rates.
+    pub fn refund_bytes(&mut self, now: MonotonicTime, node_id: NodeId, byte_count: usize, needs_entries: bool) {
+        let Some(peer) = self.peers.get_mut(&node_id) else { return };
+        if needs_entries {
+            peer.refund_bytes(byte_count);
+            self.entry_budget.refund_bytes(now, byte_count, MAX_REFUND_BYTES);
+        }
+        if peer.is_paced {
+            self.rack_link.refund_bytes(now, byte_count);
+        }
+    }
+
+    pub fn get_next_deadline(&self, peers: &PeerTable) -> Option<MonotonicTime> {
+        let steps = self.peers.iter().flat_map(|(node_id, peer)| self.list_steps(*node_id, peer, peers));
+        steps.map(|(time, _)| time).chain(self.backfills.get_next_deadline()).min()
+    }
+
+    /// Returns the next work that is due. It is no transfer unless `may_start_transfer`.
+    pub fn poll_grant(&mut self, now: MonotonicTime, peers: &PeerTable, may_start_transfer: bool) -> Option<Grant> {
+        loop {
+            let (node_id, step) = self.find_due_step(now, peers, may_start_transfer)?;
+            let peer = self.peers.get_mut(&node_id)?;
+            match step {
+                Step::Probe => {
+                    (peer.probed_link_id, peer.has_unprobed_send) =
+                        (peers.get_healthy_link(node_id).map(|link| link.id), false);
+                    self.last_node_ids[1] = node_id;
+                    self.rack_link.record_probe(now);
+                    return Some(Grant::DelayProbe { node_id });
+                }
+                Step::StartTransfer(kind, task) => {
+                    peer.get_tasks_mut(kind).remove(&task);
+                    self.last_node_ids[0] = node_id;
+                    return Some(Grant::Transfer { group_id: task.group_id, follower: task.follower });
+                }
+                Step::SendEntries(Task { group_id, follower, .. }) => {
+                    let link_bytes = if peer.is_paced { self.rack_link.get_send_bytes(now) } else { usize::MAX };
+                    return Some(Grant::Entries { group_id, follower, max_bytes: peer.open_round().min(link_bytes) });
+                }
+                Step::SendBulkFrame => {
+                    peer.bulk_queue.set_link(peers.find_link_id(node_id, ConnectionKind::Bulk));
+                    if let Some(frame) = peer.bulk_queue.pop_frame(self.rack_link.get_send_bytes(now)) {
+                        self.prefers_entries = true;
+                        self.record_send(now, node_id, frame.len());
+                        return Some(Grant::BulkFrame { node_id, frame });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Records what the group of the last [`Grant::Entries`] has sent or started to read. `None` ends its task.
+    pub fn finish_grant(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, byte_count: Option<usize>) {
+        if let Some(byte_count) = byte_count {
+            self.record_entries(now, peers, node_id, byte_count);
+        } else if let Some(peer) = self.peers.get_mut(&node_id) {
+            peer.get_tasks_mut(TaskKind::Entries).pop_first();
+        }
+    }
+
+    /// Charges `byte_count` bytes of entries that were just sent to `node_id`.
+    pub fn record_entries(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, byte_count: usize) {
+        if let Some(peer) = self.peers.get_mut(&node_id) {
+            peer.extend_round(now, peers.get_healthy_link(node_id), byte_count);
+        }
+        self.prefers_entries = false;
+        self.entry_budget.charge_bytes(now, byte_count);
+        self.record_send(now, node_id, byte_count);
+    }
+
+    /// Charges a part of a backfill or a prefill to the rack link, and delays the next part until the link allows it.
+    pub fn record_tail_part(&mut self, now: MonotonicTime, route: Route, byte_count: usize) {
+        if route.is_paced {
+            self.get_peer(route);
+            self.rack_link.get_send_bytes(now);
+            self.record_send(now, route.node_id, byte_count);
+            self.backfills.delay_next_part(now, self.rack_link.get_ready_time().duration_since(now));
+        }
+    }
+
+    /// Returns the state of the one part of a backfill or a prefill that may be in flight.
+    pub fn get_backfills(&mut self) -> &mut BackfillQueue {
+        &mut self.backfills
+    }
+
+    /// Handles the answer to the probe of `sent_at`, which has arrived at `received_at` by the clock of `node_id`.
+    pub fn handle_delay_echo(
+        &mut self,
+        now: MonotonicTime,
+        node_id: NodeId,
+        sent_at: MonotonicTime,
+        received_at: MonotonicTime,
+    ) {
+        if let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.probed_link_id.is_some()) {
+            peer.probed_link_id = None;
+            let delay = peer.base_delay.measure_delay(now, received_at.0.wrapping_sub(sent_at.0) as i64);
+            self.rack_link.handle_delay(now, sent_at, delay);
+        }
+    }
+
+    pub fn record_transfer_start(&mut self, group_id: GroupId, byte_count: u64) {
+        self.transfers.add_transfer(group_id, byte_count);
+    }
+
+    pub fn record_transfer_end(&mut self, group_id: GroupId) {
+        self.transfers.remove_transfer(group_id);
+    }
+
+    pub fn add_entry_read(&mut self, read_id: ReadId, group_id: GroupId, follower: ReplicaId) {
+        self.entry_reads.insert(read_id, (group_id, follower));
+    }
+
+    pub fn take_entry_read(&mut self, read_id: ReadId) -> Option<(GroupId, ReplicaId)> {
+        self.entry_reads.remove(&read_id)
+    }
+
+    /// Drops the state of the peers that need none, so that a healthy node visits no peer.
+    pub fn remove_idle_peers(&mut self, now: MonotonicTime, peers: &PeerTable) {
+        self.peers.retain(|node_id, peer| {
+            peers.get_status(now, *node_id).is_some()
+                && (!peer.is_empty() || now < peer.last_send_at + MAX_IDLE_DURATION)
+        });
+    }
+
+    fn get_peer(&mut self, route: Route) -> &mut PeerQueue {
+        let peer = self.peers.entry(route.node_id).or_default();
+        peer.is_paced = route.is_paced;
+        peer
+    }
+
+    fn record_send(&mut self, now: MonotonicTime, node_id: NodeId, byte_count: usize) {
+        let Some(peer) = self.peers.get_mut(&node_id) else { return };
+        (peer.last_send_at, peer.has_unprobed_send, self.last_node_ids[0]) = (now, true, node_id);
+        if peer.is_paced {
+            self.rack_link.record_send(now, byte_count);
+        }
+    }
+
+    fn find_due_step(&self, now: MonotonicTime, peers: &PeerTable, may_start_transfer: bool) -> Option<(NodeId, Step)> {
+        let steps = self.peers.iter().flat_map(|(node_id, peer)| {
+            self.list_steps(*node_id, peer, peers)
+                .filter(move |(time, _)| *time <= now)
+                .map(|(_, step)| (*node_id, step))
+        });
+        steps.filter(|(_, step)| may_start_transfer || !matches!(step, Step::StartTransfer(..))).min_by_key(
+            |(node_id, step)| {
+                // A probe precedes the bytes of its own node, and a transfer's start costs no budget.
+                let (rank, last_node_id) = match step {
+                    Step::Probe => (0, self.last_node_ids[1]),
+                    Step::StartTransfer(..) => (1, self.last_node_ids[0]),
+                    Step::SendEntries(_) => (3 - u8::from(self.prefers_entries), self.last_node_ids[0]),
+                    Step::SendBulkFrame => (2 + u8::from(self.prefers_entries), self.last_node_ids[0]),
+                };
+                (rank.min(2), *node_id <= last_node_id, *node_id, rank)
+            },
+        )
+    }
+
+    /// Returns what `peer` can do without a further input, each with the time from which it may.
+    fn list_steps(
+        &self,
+        node_id: NodeId,
+        peer: &PeerQueue,
+        peers: &PeerTable,
+    ) -> impl Iterator<Item = (MonotonicTime, Step)> {
+        let link = peers.get_healthy_link(node_id);
+        let link_time = if peer.is_paced { self.rack_link.get_ready_time() } else { MonotonicTime(0) };
+        let task = peer.get_tasks(TaskKind::Entries).first().filter(|_| self.entry_reads.len() < MAX_ENTRY_READ_COUNT);
+        let entries = task.zip(link.and_then(|link| peer.get_round_time(link))).map(|(task, round_time)| {
+            (round_time.max(link_time).max(self.entry_budget.get_ready_time()), Step::SendEntries(*task))
+        });
+        let bulk_frame = (!peer.bulk_queue.is_empty()).then_some((link_time, Step::SendBulkFrame));
+        let transfer = [TaskKind::LargeTransfer, TaskKind::SmallTransfer].into_iter().find_map(|kind| {
+            let mut tasks = self.transfers.has_capacity(kind).then(|| peer.get_tasks(kind).iter())?;
+            // Storage runs one transfer per group, so a group's peer and its learner alternate.
+            let task = tasks.find(|task| !self.transfers.contains_group(task.group_id))?;
+            Some((MonotonicTime(0), Step::StartTransfer(kind, *task)))
+        });
+        let is_active = peer.has_unprobed_send
+            || entries.is_some()
+            || bulk_frame.is_some()
+            || link_time > self.rack_link.get_probe_time();
+        let can_probe = peer.is_paced && is_active && link.is_some_and(|link| Some(link.id) != peer.probed_link_id);
+        [can_probe.then(|| (self.rack_link.get_probe_time(), Step::Probe)), transfer, entries, bulk_frame]
+            .into_iter()
+            .flatten()
+    }
 }

@@ -17,6 +17,7 @@ use crate::catch_up::CatchUpScheduler;
 use crate::channels::NodeChannels;
 use crate::config::ShardConfig;
 use crate::counters::Counters;
+use crate::credit_order::CreditOrder;
 use crate::damage::DamageTracker;
 use crate::event_log::EventLog;
 use crate::interface::{Now, Output};
@@ -48,6 +49,7 @@ pub(crate) struct ShardContext {
     pub peers: PeerTable,
     pub failure_monitor: FailureMonitor,
     pub catch_up: CatchUpScheduler,
+    pub credit_order: CreditOrder,
     pub calls: NodeCalls,
     pub channels: NodeChannels,
     pub witness: WitnessDriver,
@@ -59,6 +61,8 @@ pub(crate) struct ShardContext {
     pub encoder: CommandEncoder,
     /// An empty buffer that is reused for the outputs of replicas.
     pub replica_outputs: Vec<consensus::Output>,
+    /// The same for reads of entries.
+    pub entry_buffer: Vec<consensus::Entry>,
 }
 
 impl ShardContext {

@@ -251,6 +251,7 @@ impl Group {
                     context.counters.elections_won += 1;
                     self.leader_state = Some(LeaderState::new(context.get_log(self.id)));
                     self.resume_ledger(context);
+                    self.inherit_exposure(context);
                     self.request_reconcile(context);
                 }
                 Output::SteppedDown => self.end_leadership(context),

@@ -99,7 +99,6 @@ impl PeerTable {
         if !was_running {
             peer.detector.record_restart();
         }
-        peer.catch_up.reset_round();
         peer.detector.record_connection(now, config);
         was_running
     }

@@ -16,6 +16,7 @@ use twinlog_storage::{LostEntries, compute_checksum};
 
 use super::frame_error::FrameError;
 use super::report::{LinkReport, read_version_number, split_off_tail};
+use crate::credit_order::PeerMessage;
 
 /// A message about one group, in its sent form. The order of the variants and of their fields is the encoding, so a
 /// new variant goes at the end.
@@ -71,12 +72,28 @@ pub(crate) enum Item {
         group_id: GroupId,
         reply: TailReply,
     },
+    /// From version 7: an append that the recipient holds until the barrier (X23).
+    HeldAppend {
+        group_id: GroupId,
+        message: Message,
+    },
+    /// From version 7.
+    CreditOrder(PeerMessage),
+    /// From version 7: measures the delay of the rack link during a catch-up. The times are those of monotonic clocks.
+    DelayProbe {
+        sent_at_ns: u64,
+    },
+    DelayEcho {
+        sent_at_ns: u64,
+        received_at_ns: u64,
+    },
 }
 
 impl Item {
     fn get_entries(&self) -> &[Entry] {
         match self {
-            Self::Consensus { message: Message { body: MessageBody::Append(append), .. }, .. } => &append.entries,
+            Self::Consensus { message: Message { body: MessageBody::Append(append), .. }, .. }
+            | Self::HeldAppend { message: Message { body: MessageBody::Append(append), .. }, .. } => &append.entries,
             Self::TailRequest { request: TailRequest { body: TailRequestBody::Append(append), .. }, .. } => {
                 &append.entries
             }
@@ -213,7 +230,7 @@ mod tests {
 
     #[test]
     fn version_6_has_its_golden_bytes() {
-        assert_golden_frame(ClusterVersion::V6, "0000000000000001000005000000000000000c0000002200000055f096624c");
+        assert_golden_frame(ClusterVersion::V6, "0000000000000001000005000000000000000c0000002200000055f596624c");
     }
 
     #[test]

@@ -2,7 +2,6 @@
 //!
 //! [`PeerTable`] has the connections and the evidence against each peer. [`FailureMonitor`] draws the node-wide conclusions.
 
-mod catch_up_round;
 mod connections;
 mod detector;
 mod disk_state;
@@ -22,7 +21,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use twinlog_consensus::{GroupId, MonotonicTime, NodeId, ProcessId, ReplicaId};
 
-use self::catch_up_round::PeerCatchUp;
 pub(crate) use self::detector::FailureChange;
 use self::detector::FailureDetector;
 use self::disk_state::DiskState;
@@ -48,7 +46,6 @@ struct Peer {
     last_process: Option<ProcessId>,
     /// Groups that have entries to send and wait for the replication window.
     blocked_groups: VecDeque<GroupId>,
-    catch_up: PeerCatchUp,
     /// Groups that this peer leads, and whose calls are parked until it answers a ping.
     parked_groups: BTreeSet<GroupId>,
 }
@@ -65,7 +62,6 @@ impl Peer {
             detector: FailureDetector::new(grace_end),
             last_process: None,
             blocked_groups: VecDeque::new(),
-            catch_up: PeerCatchUp::default(),
             parked_groups: BTreeSet::new(),
         }
     }

@@ -8,18 +8,18 @@ use super::Shard;
 impl Shard {
     pub(super) fn advance_backfill(&mut self) {
         let context = &mut self.context;
-        if let Some((group_id, base_index)) = context.catch_up.backfills.get_sent_part()
+        if let Some((group_id, base_index)) = context.catch_up.get_backfills().get_sent_part()
             && let Some(group) = self.groups.get_mut(group_id)
             && group.replica.get_holder_progress().is_none_or(|progress| progress.base_index != base_index)
         {
-            context.catch_up.backfills.complete_part();
+            context.catch_up.get_backfills().complete_part();
             // The tail may protect entries from now on, without a commit.
             group.request_reconcile(context);
         }
-        let Some(group_id) = context.catch_up.backfills.poll_group(context.now.monotonic) else { return };
+        let Some(group_id) = context.catch_up.get_backfills().poll_group(context.now.monotonic) else { return };
         match self.groups.get_mut(group_id) {
             Some(group) => group.start_backfill_part(context),
-            None => context.catch_up.backfills.remove_current_group(),
+            None => context.catch_up.get_backfills().remove_current_group(),
         }
     }
 

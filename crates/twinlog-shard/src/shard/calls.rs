@@ -8,6 +8,7 @@ use twinlog_proto::v1::{self as api, ErrorCode};
 use super::Shard;
 use super::prefetch::PREFETCH_BATCH_SIZE;
 use crate::calls::{Call, Caller};
+use crate::credit_order::Envelope;
 use crate::group::Group;
 use crate::interface::ClientId;
 use crate::policy::rack::ClientContact;
@@ -54,7 +55,11 @@ impl Shard {
         let request = request.ok_or_else(|| api::Error::invalid_argument("the call has no request"))?;
         context.failure_monitor.record_client_contact(context.now.monotonic, get_client_contact(&request));
         if let Request::Deliver(delivery) = &request {
-            self.handle_channel_message(&delivery.message)?;
+            if Envelope::is_envelope(&delivery.message) {
+                self.handle_barrier_envelope(&delivery.message)?;
+            } else {
+                self.handle_channel_message(&delivery.message)?;
+            }
             self.context.send_reply(caller, api::call_reply::Result::Deliver(api::DeliverReply {}));
             return Ok(());
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinlog_consensus::{MonotonicTime, NodeId};
 use twinlog_proto::v1::call_reply::Result as Reply;
-use twinlog_proto::v1::{self as api, ErrorCode};
+use twinlog_proto::v1::{self as api};
 
 use super::Shard;
 use super::prefetch::PREFETCH_BATCH_SIZE;
@@ -50,11 +50,7 @@ impl Shard {
         let context = &self.context;
         let ChannelMessage { cluster_id, sender, deliveries, probes, mut replies } =
             ChannelMessage::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
-        if cluster_id != context.metadata.cluster_id {
-            let message =
-                format!("the message is from cluster {cluster_id:016x}, not {:016x}", context.metadata.cluster_id);
-            return Err(api::Error::not_applied(ErrorCode::PermissionDenied, message));
-        }
+        context.check_message_cluster(cluster_id)?;
         tracing::trace!(%sender, ?deliveries, ?replies, "a channel message arrives");
         // A late acknowledgement of an earlier generation would change a channel after its check (X11).
         replies.retain(|(tag, reply)| match reply {

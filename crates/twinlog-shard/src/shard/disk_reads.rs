@@ -153,7 +153,7 @@ impl Shard {
                 Some(group) => group.finish_entry_page(&mut self.context, call, result),
                 None => self.context.refuse_call(call.caller, self.context.create_no_replica_error(group_id)),
             }
-        } else if let Some(group_id) = self.context.catch_up.backfills.finish_read(read_id) {
+        } else if let Some(group_id) = self.context.catch_up.get_backfills().finish_read(read_id) {
             self.handle_backfill_read(group_id, result);
         } else if let Some(group_id) = self.context.channels.take_lookup(read_id) {
             self.groups.get(group_id).inspect(|group| group.handle_exposed_entries(&mut self.context, read_id, result));

@@ -1,7 +1,7 @@
 //! Handles the frames that peers send.
 
 use bytes::Bytes;
-use twinlog_consensus::{Acknowledgement, GroupId, Message, MessageBody, NodeId, ProcessId};
+use twinlog_consensus::{Acknowledgement, GroupId, Message, MessageBody, MonotonicTime, NodeId, ProcessId};
 
 use super::Shard;
 use super::prefetch::PREFETCH_BATCH_SIZE;
@@ -28,9 +28,7 @@ impl Shard {
             ConnectionKind::Replication => {
                 self.handle_replication_frame(node_id, &frame).map_err(|error| error.to_string())
             }
-            ConnectionKind::Bulk => {
-                self.context.storage.handle_transfer_message(node_id, frame).map_err(|error| error.to_string())
-            }
+            ConnectionKind::Bulk => self.handle_bulk_frame(node_id, link_id, frame),
         };
         if let Err(error) = result {
             tracing::warn!(peer = node_id.0, ?kind, error, "closing a connection after a malformed frame");
@@ -74,7 +72,25 @@ impl Shard {
 
     fn handle_item(&mut self, sender: ProcessId, item: Item) {
         match item {
-            Item::Consensus { group_id, message } => self.handle_message(sender, group_id, message),
+            Item::Consensus { group_id, message } => {
+                self.order_after_held_inputs(group_id, &message.body);
+                self.handle_message(sender, group_id, message)
+            }
+            Item::HeldAppend { group_id, message } => self.hold_append(sender, group_id, message),
+            Item::CreditOrder(message) => self.handle_barrier_item(sender, message),
+            Item::DelayProbe { sent_at_ns } => {
+                let echo = Item::DelayEcho { sent_at_ns, received_at_ns: self.context.now.monotonic.0 };
+                self.context.peers.send_to_node(sender.replica_id.node_id, &echo)
+            }
+            Item::DelayEcho { sent_at_ns, received_at_ns } => {
+                let (sent_at, received_at) = (MonotonicTime(sent_at_ns), MonotonicTime(received_at_ns));
+                self.context.catch_up.handle_delay_echo(
+                    self.context.now.monotonic,
+                    sender.replica_id.node_id,
+                    sent_at,
+                    received_at,
+                )
+            }
             Item::TailRequest { group_id, request } => self.handle_tail_request(sender, group_id, request),
             Item::TailReply { group_id, reply } => self.handle_tail_reply(sender, group_id, reply),
             Item::DamageReport { group_id, first_offset } => {
@@ -97,7 +113,7 @@ impl Shard {
         }
     }
 
-    fn handle_message(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
+    pub(super) fn handle_message(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
         if matches!(message.body, MessageBody::Synchronize { .. }) && self.context.is_placed_here(group_id) {
             self.prepare_learner(group_id, message.generation);
         }

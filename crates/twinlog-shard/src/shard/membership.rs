@@ -105,6 +105,7 @@ impl Shard {
         scope: QuarantineScope,
     ) {
         let Some(mut group) = self.groups.remove(group_id) else { return };
+        self.context.credit_order.held_inputs.remove_group(group_id);
         // Storage would answer them from a later replica of the group, which may be behind or of another generation.
         self.refuse_disk_reads(|read_group_id, _| read_group_id == group_id);
         let context = &mut self.context;

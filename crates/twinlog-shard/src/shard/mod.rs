@@ -5,6 +5,7 @@ mod backfill;
 mod calls;
 mod catch_up;
 mod channels;
+mod credit_order;
 mod damage;
 mod disk_reads;
 mod feeds;
@@ -156,7 +157,6 @@ impl Shard {
             context.calls.credit_waits.get_next_deadline(),
             context.witness.get_next_deadline(self.get_register_hold()),
             Some(context.failure_monitor.get_next_deadline()),
-            context.catch_up.backfills.get_next_deadline(),
             self.get_next_catch_up_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick_at, MonotonicTime::min)
@@ -323,10 +323,7 @@ impl Shard {
                     // The peer would close the connection, and with it the transfers of other groups.
                     tracing::error!(%peer, byte_count = message.len(), MAX_FRAME_BYTES, "a transfer message is too large");
                 }
-                Event::SendTransferMessage { peer, message } => {
-                    let context = &mut self.context;
-                    context.peers.send_bulk_frame(context.now.monotonic, peer, message, &mut context.outputs);
-                }
+                Event::SendTransferMessage { peer, message } => self.send_transfer_message(peer, message),
                 Event::SnapshotStaged { group_id, peer, summary, context: snapshot_context } => {
                     self.handle_snapshot_staged(group_id, peer, summary, &snapshot_context);
                 }

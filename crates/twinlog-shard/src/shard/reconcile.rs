@@ -65,15 +65,16 @@ impl Shard {
             }
             group.reconcile.delayed_peer = Some(remote);
             let exposed_bytes = context.get_log(group.id).get_bytes_after(group.replica.get_two_copy_index());
-            delayed_groups.push((Reverse(group.replica.is_leader().then_some(exposed_bytes)), group.id));
+            let priority = group.replica.is_leader().then(|| (group.has_waiting_credits(), exposed_bytes));
+            delayed_groups.push((Reverse(priority), group.id));
         });
         delayed_groups.sort_unstable();
         let group_count = delayed_groups.len() as u32;
-        for (index, (Reverse(exposed_bytes), group_id)) in (0..).zip(delayed_groups) {
+        for (index, (Reverse(priority), group_id)) in (0..).zip(delayed_groups) {
             // A follower leaves its leader the time to start the exchange.
-            let delay = match exposed_bytes {
-                Some(_) => get_resynchronization_delay(context.get_node_id().0, index),
-                None => get_resynchronization_delay(node_id.0, group_count + index) + context.config.heartbeat_interval,
+            let delay = match priority {
+                Some(_) => get_resynchronization_delay(index),
+                None => get_resynchronization_delay(group_count + index) + context.config.heartbeat_interval,
             };
             context.scheduler.delay_resynchronization(context.now.monotonic + delay, group_id);
         }

@@ -13,6 +13,7 @@ use twinlog_storage::{DiskStatus, RecoveredReplica, Storage};
 use twinlog_witness_scheduler::{ProbeConfig, ProbeScheduler, RecordSchedule, RegisterScheduler, SchedulerConfig};
 
 use super::Shard;
+use crate::catch_up::CatchUpScheduler;
 use crate::config::ShardConfig;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -73,6 +74,7 @@ impl Shard {
         let mut peers = Default::default();
         let holder_io = HolderIo { storage: &mut setup.storage, peers: &mut peers };
         let mut context = ShardContext {
+            catch_up: CatchUpScheduler::new(&setup.config),
             holder: HolderDriver::recover(holder_io, setup.process_id, setup.disk_status),
             holder_candidates: Default::default(),
             link_changes: Default::default(),
@@ -93,7 +95,8 @@ impl Shard {
 
             peers,
             failure_monitor: FailureMonitor::new(now.monotonic),
-            catch_up: Default::default(),
+            credit_order: Default::default(),
+            entry_buffer: Vec::new(),
             calls: Default::default(),
             channels: Default::default(),
             scheduler: Default::default(),

@@ -1,36 +1,27 @@
-//! Starts queued transfers, and handles their results on both nodes (R14).
+//! Handles the results of transfers on both nodes (R14).
 
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, LogSummary, NodeId, ReplicaId, StorageId};
+use twinlog_consensus::{GroupId, LogPosition, LogSummary, NodeId, ReplicaId};
 use twinlog_storage::TransferOutcome;
 
 use super::Shard;
-use crate::group::replication::Phase;
+use crate::credit_order::{HeldInput, PeerMessage};
+use crate::group::replication::{Phase, SnapshotContext};
+use crate::peers::frame::Item;
 
-/// Bounds the time of a loop iteration, on both nodes.
-const MAX_STARTS_PER_ITERATION: usize = 4;
 /// The pause after a failed transfer doubles up to the maximum. A follower without space refuses each offer.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 impl Shard {
-    pub(super) fn start_transfers(&mut self) {
-        for _ in 0..MAX_STARTS_PER_ITERATION {
-            let Some((group_id, follower)) = self.context.catch_up.transfers.pop_next() else { break };
-            if let Some(group) = self.groups.get_mut(group_id) {
-                group.start_transfer(&mut self.context, follower);
-            }
-        }
-    }
-
     pub(crate) fn handle_transfer_ended(&mut self, group_id: GroupId, node_id: NodeId, outcome: TransferOutcome) {
         let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else { return };
         let mut streams = group.streams.streams.iter();
-        let stream = streams.find(|stream| stream.phase == Phase::Transferring && stream.follower.node_id == node_id);
+        let stream = streams.find(|stream| stream.phase.has_transfer() && stream.follower.node_id == node_id);
         let Some(follower) = stream.map(|stream| stream.follower) else { return };
-        context.catch_up.transfers.record_end(group_id);
+        context.catch_up.record_transfer_end(group_id);
         if outcome == TransferOutcome::Failed {
             self.maintenance.urgent_group_ids.push(group_id);
         }
@@ -45,7 +36,7 @@ impl Shard {
         group.resynchronize_with(context, follower);
     }
 
-    /// Offers a staged snapshot to its replica. `snapshot_context` is the sender's storage ID.
+    /// Offers a staged snapshot to its replica, or holds it until the barrier (X23).
     pub(crate) fn handle_snapshot_staged(
         &mut self,
         group_id: GroupId,
@@ -53,8 +44,34 @@ impl Shard {
         log: LogSummary,
         snapshot_context: &[u8],
     ) {
-        let sender = decode_sender(node_id, snapshot_context);
-        let is_accepted = self.groups.get_mut(group_id).zip(sender).is_some_and(|(group, sender)| {
+        let context = &mut self.context;
+        match SnapshotContext::decode(node_id, snapshot_context) {
+            Some(SnapshotContext { sender, is_held: true }) => {
+                let message = PeerMessage::SnapshotHeld { group_id, last_index: log.get_last_index() };
+                context.peers.send_to_replica(sender, &Item::CreditOrder(message));
+                context.credit_order.held_inputs.hold_input(
+                    group_id,
+                    node_id,
+                    HeldInput::Snapshot(log.get_last_position()),
+                );
+            }
+            Some(SnapshotContext { sender, is_held: false }) => self.offer_snapshot(group_id, sender, log),
+            None => context.storage.discard_snapshot(group_id),
+        }
+    }
+
+    /// Offers the snapshot that ends at `last_position`, unless a later offer has replaced it or its download has ended.
+    pub(super) fn offer_held_snapshot(&mut self, group_id: GroupId, last_position: LogPosition) {
+        if let Some((node_id, log, snapshot_context)) = self.context.storage.find_staged_snapshot(group_id)
+            && log.get_last_position() == last_position
+            && let Some(SnapshotContext { sender, .. }) = SnapshotContext::decode(node_id, snapshot_context)
+        {
+            self.offer_snapshot(group_id, sender, log.clone());
+        }
+    }
+
+    fn offer_snapshot(&mut self, group_id: GroupId, sender: ReplicaId, log: LogSummary) {
+        let is_accepted = self.groups.get_mut(group_id).is_some_and(|group| {
             group.step_replica(&mut self.context, |replica, step_context| {
                 replica.offer_snapshot(step_context, sender, log)
             })
@@ -72,7 +89,8 @@ impl Shard {
         log: &LogSummary,
         snapshot_context: &[u8],
     ) {
-        if let Some((group, sender)) = self.groups.get_mut(group_id).zip(decode_sender(node_id, snapshot_context))
+        if let Some(SnapshotContext { sender, .. }) = SnapshotContext::decode(node_id, snapshot_context)
+            && let Some(group) = self.groups.get_mut(group_id)
             && group.step_replica(&mut self.context, |replica, step_context| {
                 replica.resolve_tail(step_context, sender, log)
             })
@@ -80,8 +98,4 @@ impl Shard {
             self.context.storage.request_checkpoint();
         }
     }
-}
-
-fn decode_sender(node_id: NodeId, snapshot_context: &[u8]) -> Option<ReplicaId> {
-    Some(ReplicaId { node_id, storage_id: StorageId(u64::from_le_bytes(snapshot_context.try_into().ok()?)) })
 }

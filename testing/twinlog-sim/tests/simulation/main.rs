@@ -3,6 +3,7 @@
 mod backups;
 mod cancelled_fences;
 mod capacity;
+mod catch_up;
 mod clocks;
 mod consumers;
 mod damage;

@@ -238,7 +238,7 @@ fn debits_of_a_rebuild_wait_without_a_holder_and_are_paid_once_one_returns() -> 
     rebuild.check_credits()?;
     rebuild.simulation.set_request_rate(0.0);
     let cut_holder = |node_id| Fault::Cut { from: Target::Node(NODE_A), to: Target::Node(node_id) };
-    let cuts = Vec::from_iter((2..NODE_COUNT).map(|node_id| rebuild.simulation.start_fault(cut_holder(node_id))));
+    let cuts = Vec::from_iter((1..NODE_COUNT).map(|node_id| rebuild.simulation.start_fault(cut_holder(node_id))));
     rebuild.simulation.run_for(4 * SECOND)?;
     assert_eq!(rebuild.simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder), None);
     assert_eq!(execute_transfer(&mut rebuild.simulation, 0, rebuild.paired_group)?, Ok(CreditState::Pending));

@@ -495,7 +495,7 @@ fn tail_gets_a_command_during_the_fence_only_if_a_write_waits() -> TestResult {
 }
 
 #[test]
-fn nodes_resynchronize_one_after_another() -> TestResult {
+fn last_node_resynchronizes_as_early_as_the_first() -> TestResult {
     let config = SimulationConfig { group_count: 400, ..create_config(0, 200, 0.0) };
     let mut simulation = run_cut(config, &[])?;
     simulation.run_for(SECOND)?;
@@ -503,7 +503,7 @@ fn nodes_resynchronize_one_after_another() -> TestResult {
     simulation.run_for(SECOND * 3 / 4)?;
     let is_solo =
         |group| simulation.get_replica(198, group).and_then(Replica::get_commit_mode) == Some(CommitMode::Solo);
-    assert_eq!((0..400).filter(|group| is_solo(*group)).count(), 4);
+    assert_eq!((0..400).filter(|group| is_solo(*group)).count(), 0);
     Ok(())
 }
 

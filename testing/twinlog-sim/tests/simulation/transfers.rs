@@ -603,6 +603,10 @@ fn lose_rack_while_node_is_down(
     run_transfers(simulation)?;
     simulation.run_for(2 * SECOND)?;
     simulation.end_fault(other_kill);
+    // The barrier first waits for the debits that cannot reach node 1.
+    simulation.run_until("the groups of node 3 are paired", SETTLE_TIMEOUT, |simulation| {
+        Ok((0..).zip(&pairs).all(|(group, pair)| pair.contains(&1) || simulation.find_pair(group).is_some()))
+    })?;
     simulation.run_for(5 * SECOND)?;
     for node_id in [NODE_A, NODE_A + 2] {
         simulation.inject_fault(Fault::Wipe { node_id }, Duration::ZERO);

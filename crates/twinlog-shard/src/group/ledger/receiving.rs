@@ -164,7 +164,8 @@ impl Group {
             && self.check_record_progress(context)
             && self.admit_write(context, WriteClass::Delivery { byte_count }).is_ok();
         let is_confined_to_rack = self.iterate_inbox().any(|delivery| delivery.relies_on_local_tail)
-            && !self.can_replicate_to_other_rack(context);
+            && !self.can_replicate_to_other_rack(context)
+            && !self.commits_in_other_rack(context);
         let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state) else {
             self.end_ledger(context);
             return Poll::Ready(());
@@ -196,6 +197,7 @@ impl Group {
                     && (!is_confined_to_rack || context.metadata.spans_racks(&[context.get_node_id().0, sender.0])))
                 || (has_repairable_loss && receiver.awaits_repair(delivery, &rows))
         });
+        let has_exposed_credit = inbox.iterate_batch().any(|delivery| delivery.relies_on_local_tail);
         if inbox.iterate_batch().any(|delivery| delivery.relies_on_tail) {
             let next_offset = leader.state.get_next_offset();
             if self.hold_trims_for_repair(context, next_offset).is_none() {
@@ -203,6 +205,9 @@ impl Group {
                 self.resume_ledger(context);
                 return Poll::Ready(());
             }
+        }
+        if has_exposed_credit {
+            self.record_exposed_credit(context);
         }
         let acknowledgements = self.log_transaction(context, &rows, |ledger, _, transaction| {
             ledger.receiver.apply_deliveries(transaction, ledger.inbox.iterate_batch())

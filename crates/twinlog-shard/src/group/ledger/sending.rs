@@ -127,6 +127,9 @@ impl Group {
         }
         let safety = self.get_log_safety(context);
         let protected_index = safety.get_payment_index(|| context.is_other_rack_unusable());
+        if protected_index > safety.get_other_rack_index() {
+            self.record_exposed_debits(context, protected_index);
+        }
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };
         ledger.debit_safety = Some(safety);
         let source = ledger.handle;

@@ -5,12 +5,32 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::{LogIndex, MonotonicTime, ReplicaId};
+use twinlog_consensus::{LogIndex, MonotonicTime, NodeId, ReplicaId, StorageId};
 
 use super::partial_catch_up::Step;
 use super::{Phase, Streams};
 use crate::context::ShardContext;
 use crate::group::Group;
+
+/// What the offer of a snapshot says about its sender.
+pub(crate) struct SnapshotContext {
+    pub sender: ReplicaId,
+    /// From format version 7: the receiver holds the staged snapshot until the barrier (X23).
+    pub is_held: bool,
+}
+
+impl SnapshotContext {
+    /// Returns the sender's storage ID, followed by a 1 if the snapshot is held.
+    fn encode(&self) -> Bytes {
+        self.sender.storage_id.0.to_le_bytes().into_iter().chain(self.is_held.then_some(1)).collect()
+    }
+
+    pub fn decode(node_id: NodeId, bytes: &[u8]) -> Option<Self> {
+        let (storage_id, flags @ ([] | [1])) = bytes.split_first_chunk()? else { return None };
+        let sender = ReplicaId { node_id, storage_id: StorageId(u64::from_le_bytes(*storage_id)) };
+        Some(Self { sender, is_held: !flags.is_empty() })
+    }
+}
 
 /// What a follower lacked at the start of a transfer.
 pub(crate) struct Transfer {
@@ -89,22 +109,22 @@ impl Group {
         // A transfer also repeats what the follower has only in its memtable, which is about as large as this one.
         let is_mostly_backlog = 2 * backlog_bytes >= log.get_bytes_after(log.get_checkpoint_index());
         // A group runs one transfer at a time, and the peer must not wait for the whole copy of a learner.
-        let is_blocked_by_learner = self
-            .replica
-            .get_learner()
-            .is_some_and(|learner| learner != follower && self.streams.get_phase(learner) == Some(Phase::Transferring));
+        let is_blocked_by_learner = self.replica.get_learner().is_some_and(|learner| {
+            learner != follower && self.streams.get_phase(learner).is_some_and(Phase::has_transfer)
+        });
+        let is_cheaper =
+            is_mostly_backlog && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&backlog_bytes);
+        let exceeds_memory = self.must_hold(context, follower) && context.is_held_memory_used_up();
         next_index < log.get_first_sendable_index()
-            || (is_mostly_backlog
+            || ((is_cheaper || exceeds_memory)
                 && !is_blocked_by_learner
-                && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&backlog_bytes)
                 && !context.storage.may_have_lost_entries(self.id, follower.node_id))
     }
 
     pub(super) fn queue_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         self.streams.set_phase(follower, Phase::AwaitingTransfer);
-        let next_index = self.get_next_index(follower).unwrap_or(LogIndex(1));
-        let byte_count = context.get_log(self.id).get_bytes_after(next_index.get_previous());
-        context.catch_up.transfers.push_transfer(self.id, follower, byte_count);
+        let priority = self.get_catch_up_priority(context, follower);
+        context.catch_up.enqueue_transfer(context.get_route(follower.node_id), self.id, follower, priority);
     }
 
     pub fn start_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
@@ -121,7 +141,10 @@ impl Group {
         // Without a link the offer would be dropped, and only a timeout would show that.
         let has_link =
             context.peers.get_status(context.now.monotonic, follower.node_id).is_some_and(|peer| peer.has_bulk_link);
-        if !has_link || self.is_compacting_for_other_follower(context, follower) {
+        if !has_link
+            || self.is_compacting_for_other_follower(context, follower)
+            || self.awaits_inherited_debits(context, follower)
+        {
             self.streams.set_phase(follower, Phase::Behind);
             self.streams.retry_at = context.now.monotonic + context.config.heartbeat_interval;
             self.request_reconcile_at_tick(context);
@@ -131,12 +154,13 @@ impl Group {
             self.restart_after_failure(context, follower, &"the producer state is too large");
             return;
         }
-        let snapshot_context = Bytes::copy_from_slice(&context.process_id.replica_id.storage_id.0.to_le_bytes());
-        match context.storage.start_transfer(self.id, follower.node_id, snapshot_context) {
+        let snapshot_context =
+            SnapshotContext { sender: context.process_id.replica_id, is_held: self.must_hold(context, follower) };
+        match context.storage.start_transfer(self.id, follower.node_id, snapshot_context.encode()) {
             Ok(()) => {
                 context.counters.bulk_transfers += 1;
                 let bytes = context.get_log(self.id).get_bytes_after(next_index.get_previous());
-                context.catch_up.transfers.record_start(self.id, bytes);
+                context.catch_up.record_transfer_start(self.id, bytes);
                 // The follower may need the trim in this offer before it has space for the next.
                 let last = self.streams.find_last_transfer(follower).filter(|last| !last.is_much_larger_than(bytes));
                 let retry_delay = last.map_or(Duration::ZERO, |last| last.retry_delay);

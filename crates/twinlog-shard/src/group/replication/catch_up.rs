@@ -1,31 +1,82 @@
-//! Sends one group's share of a catch-up round.
+//! Sends one group's share of a catch-up by entries.
 
-use twinlog_consensus::ReplicaId;
+use twinlog_consensus::{Entry, NodeId, ReplicaId};
+use twinlog_core::ClusterVersion;
+use twinlog_storage::{ReadId, StorageError};
 
 use super::Phase;
 use super::partial_catch_up::StepState;
+use crate::catch_up::{Priority, Route};
 use crate::context::ShardContext;
 use crate::group::Group;
 
-/// The most bytes that new writes add to one round.
-const MAX_CREDIT_BYTES: usize = 4 << 20;
+impl ShardContext {
+    /// Before format version 7, a peer may understand neither probes nor fragments.
+    pub fn get_route(&self, node_id: NodeId) -> Route {
+        let crosses_racks = self.metadata.spans_racks(&[self.get_node_id().0, node_id.0]);
+        Route { node_id, is_paced: crosses_racks && self.get_format_version() >= ClusterVersion::V7 }
+    }
+}
 
 impl Group {
-    /// Lets the followers that are behind receive `appended_bytes` beyond the catch-up rate.
+    /// Lets the followers that are behind receive `appended_bytes` beyond the rates of the catch-up.
     pub fn credit_catch_up(&self, context: &mut ShardContext, appended_bytes: usize) {
-        for stream in self.streams.streams.iter().filter(|s| matches!(s.phase, Phase::Queued | Phase::Reading(_))) {
-            if let Some(catch_up) = context.peers.get_catch_up_mut(stream.follower.node_id) {
-                catch_up.credit_bytes = (catch_up.credit_bytes + appended_bytes).min(MAX_CREDIT_BYTES);
+        for stream in &self.streams.streams {
+            let needs_entries = matches!(stream.phase, Phase::Queued | Phase::Reading(_));
+            if needs_entries || matches!(stream.phase, Phase::AwaitingTransfer | Phase::Transferring) {
+                context.catch_up.refund_bytes(
+                    context.now.monotonic,
+                    stream.follower.node_id,
+                    appended_bytes,
+                    needs_entries,
+                );
             }
         }
     }
 
+    /// Returns whether the leader's outbox has a credit. Outside a cut, that waits for the other rack (X21).
+    pub fn has_waiting_credits(&self) -> bool {
+        self.leader_state.as_ref().is_some_and(|leader| leader.state.get_ledger().get_outbox_bytes() > 0)
+    }
+
+    pub(super) fn get_catch_up_priority(&self, context: &ShardContext, follower: ReplicaId) -> Priority {
+        let sent_index = self.get_next_index(follower).map(|index| index.get_previous()).unwrap_or_default();
+        Priority {
+            is_started: false,
+            has_waiting_credits: self.has_waiting_credits(),
+            backlog_bytes: context.get_log(self.id).get_bytes_after(sent_index),
+        }
+    }
+
     pub(super) fn queue_catch_up(&mut self, context: &mut ShardContext, follower: ReplicaId) {
-        let Some(progress) = self.replica.get_follower_progress(follower) else { return };
-        let exposed_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
-        if let Some(catch_up) = context.peers.get_healthy_catch_up_mut(follower) {
-            catch_up.queue.push((exposed_bytes, self.id, follower));
+        if context.peers.is_healthy(follower) {
+            let priority = self.get_catch_up_priority(context, follower);
+            context.catch_up.enqueue_entries(context.get_route(follower.node_id), self.id, follower, priority);
             self.streams.set_phase(follower, Phase::Queued);
+        }
+    }
+
+    /// Sends the entries of a disk read, whose size the grant has charged, and continues the group's turn.
+    pub fn finish_entry_read(
+        &mut self,
+        context: &mut ShardContext,
+        follower: ReplicaId,
+        read_id: ReadId,
+        result: Result<Vec<Entry>, StorageError>,
+    ) {
+        if self.streams.get_phase(follower) != Some(Phase::Reading(read_id)) {
+            return;
+        }
+        match result {
+            Ok(mut entries) => {
+                self.streams.set_phase(follower, Phase::Queued);
+                context.counters.catch_up_bytes += self.send_entries(context, follower, &mut entries) as u64;
+                self.mark_ready(context);
+                let priority = Priority { is_started: true, ..self.get_catch_up_priority(context, follower) };
+                context.catch_up.enqueue_entries(context.get_route(follower.node_id), self.id, follower, priority);
+                context.catch_up.record_entries(context.now.monotonic, &context.peers, follower.node_id, 0);
+            }
+            Err(error) => self.restart_after_failure(context, follower, &error),
         }
     }
 
@@ -40,6 +91,13 @@ impl Group {
             return None;
         }
         let progress = self.replica.get_follower_progress(follower)?;
+        let must_hold = self.must_hold(context, follower);
+        if must_hold
+            && (self.has_sent_exposed_debits(context, follower) || progress.next_index > progress.sendable_index)
+        {
+            self.pause_held_stream(context, follower);
+            return None;
+        }
         if progress.next_index > progress.sendable_index {
             self.mark_live(context, follower, progress.sendable_index);
             self.mark_ready(context);
@@ -67,11 +125,15 @@ impl Group {
                 return None;
             }
         }
+        if must_hold && context.is_held_memory_used_up() {
+            self.pause_held_stream(context, follower);
+            return None;
+        }
         let lag_bytes = context.get_log(self.id).get_bytes_after(progress.next_index.get_previous());
         let sent_bytes = self.send_next_entries(context, follower, max_bytes);
         context.counters.catch_up_bytes += sent_bytes.unwrap_or(0) as u64;
         // A stream that has reached the end becomes live now, before a new entry puts it behind again.
-        if self.get_next_index(follower) > Some(progress.sendable_index) {
+        if !must_hold && self.get_next_index(follower) > Some(progress.sendable_index) {
             self.mark_live(context, follower, progress.sendable_index);
         }
         Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))

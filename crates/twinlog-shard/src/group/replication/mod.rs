@@ -7,6 +7,7 @@ mod bulk;
 mod catch_up;
 pub(crate) mod commit_monitor;
 mod full_follower;
+mod holding;
 mod partial_catch_up;
 
 use std::mem;
@@ -17,6 +18,7 @@ use twinlog_consensus::{
 };
 use twinlog_storage::{Lookup, ReadId};
 
+pub(crate) use self::bulk::SnapshotContext;
 use self::partial_catch_up::StepState;
 use super::Group;
 use crate::context::ShardContext;
@@ -39,15 +41,26 @@ const COMMIT_NOTICE_DELAY: std::time::Duration = std::time::Duration::from_milli
 pub(crate) enum Phase {
     /// The follower is behind, and the stream waits for nothing.
     Behind,
-    /// The stream is in the catch-up queue of its node pair.
+    /// The stream waits for a grant of entries.
     Queued,
     /// The next entries are being read from disk.
     Reading(ReadId),
-    /// The stream is in the node's queue of bulk transfers.
+    /// The stream waits for the grant of a bulk transfer.
     AwaitingTransfer,
     Transferring,
+    /// The follower holds the entries that it was sent, and gets no more until the barrier (X23).
+    Held,
+    /// Like `Held`, for a transfer whose snapshot is staged up to this index.
+    SnapshotHeld(LogIndex),
     /// The follower was sent the whole log when it ended at this index.
     Live(LogIndex),
+}
+
+impl Phase {
+    /// Returns whether storage runs the group's transfer for this stream.
+    pub fn has_transfer(self) -> bool {
+        matches!(self, Self::Transferring | Self::SnapshotHeld(_))
+    }
 }
 
 /// The sending state for one synchronized follower.
@@ -69,6 +82,9 @@ pub(crate) struct Streams {
     retry_at: MonotonicTime,
     /// The last transfer to each follower that has not been live since.
     last_transfers: Vec<bulk::Transfer>,
+    /// A follower that had no space for its backlog at the last barrier, and has not been live since. It holds nothing, because
+    /// it can free space only by applying entries, and credits stay exposed while its rack is full.
+    unordered_follower: Option<ReplicaId>,
 }
 
 impl Streams {
@@ -107,7 +123,8 @@ impl Group {
 
     /// Ends all streams, because the replica no longer leads.
     pub fn stop_streams(&mut self, context: &mut ShardContext) {
-        self.streams.last_transfers = Vec::new();
+        (self.streams.last_transfers, self.streams.unordered_follower) = (Vec::new(), None);
+        context.credit_order.exposures.remove_group(self.id);
         for stream in mem::take(&mut self.streams.streams) {
             self.release_stream(context, stream);
         }
@@ -141,6 +158,9 @@ impl Group {
         let Some(progress) = self.replica.get_follower_progress(follower) else { return false };
         if self.is_stream_live(follower) {
             return false;
+        }
+        if self.must_hold(context, follower) {
+            return true;
         }
         // A new leader's commit index may lag, but earlier epochs are what a follower can have missed.
         let epoch_start_index = self.replica.get_log().get_runs().last().map_or(LogIndex(0), |run| run.first_index);
@@ -185,13 +205,15 @@ impl Group {
     }
 
     fn release_stream(&self, context: &mut ShardContext, stream: Stream) {
-        if stream.phase == Phase::Transferring {
+        if stream.phase.has_transfer() {
             context.storage.cancel_transfer(self.id);
-            context.catch_up.transfers.record_end(self.id);
+            context.catch_up.record_transfer_end(self.id);
         }
+        context.credit_order.exposures.record_lost_stream(self.id);
     }
 
     fn replicate_to_follower(&mut self, context: &mut ShardContext, follower: ReplicaId, progress: FollowerProgress) {
+        self.track_exposure(context, follower, progress);
         let phase = self.streams.get_phase(follower).unwrap_or_else(|| {
             let stream = Stream { follower, phase: Phase::Behind, is_blocked: false };
             self.streams.streams.push(stream);
@@ -213,8 +235,11 @@ impl Group {
                 return self.request_reconcile_at_tick(context);
             }
         }
-        let is_paired =
-            || self.replica.get_commit_mode() == Some(CommitMode::Paired) && self.replica.get_peer() == Some(follower);
+        let is_paired = || {
+            self.replica.get_commit_mode() == Some(CommitMode::Paired)
+                && self.replica.get_peer() == Some(follower)
+                && !self.must_hold(context, follower)
+        };
         match phase {
             Phase::Live(_) => self.send_without_pacing(context, follower),
             Phase::Behind | Phase::Queued if context.now.monotonic < self.streams.retry_at => {
@@ -224,6 +249,7 @@ impl Group {
             Phase::Behind if self.is_transfer_due(context, follower) => self.queue_catch_up(context, follower),
             Phase::Behind => self.request_reconcile_at_tick(context),
             Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
+            Phase::Held | Phase::SnapshotHeld(_) => {}
         }
     }
 
@@ -268,6 +294,7 @@ impl Group {
         {
             stream.phase = Phase::Live(last_index);
             self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
+            self.streams.unordered_follower.take_if(|unordered| *unordered == follower);
             // The records that a repair cursor has held can fill the disk, also after its deletion.
             if self.replica.get_learner().is_none() && context.get_log(self.id).get_state().has_ledger() {
                 context.storage.release_compaction_hold(self.id);
@@ -287,11 +314,11 @@ impl Group {
         max_bytes: usize,
     ) -> Option<usize> {
         let next_index = self.get_next_index(follower)?;
-        let mut entries = mem::take(&mut context.catch_up.entry_buffer);
+        let mut entries = mem::take(&mut context.entry_buffer);
         let sent_bytes = match context.storage.read_entries(self.id, next_index, max_bytes, &mut entries) {
             Ok(Lookup::Ready(())) => Some(self.send_entries(context, follower, &mut entries)),
             Ok(Lookup::Pending(read_id)) => {
-                context.catch_up.entry_reads.insert(read_id, (self.id, follower));
+                context.catch_up.add_entry_read(read_id, self.id, follower);
                 self.streams.set_phase(follower, Phase::Reading(read_id));
                 None
             }
@@ -300,12 +327,12 @@ impl Group {
                 None
             }
         };
-        context.catch_up.entry_buffer = entries;
+        context.entry_buffer = entries;
         sent_bytes
     }
 
     /// Sends and removes `entries` as far as they are sendable, and returns their size.
-    pub fn send_entries(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: &mut Vec<Entry>) -> usize {
+    fn send_entries(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: &mut Vec<Entry>) -> usize {
         let sendable_index = self.replica.get_follower_progress(follower).map_or(LogIndex(0), |p| p.sendable_index);
         let entries: Entries = entries.drain(..).take_while(|entry| entry.index <= sendable_index).collect();
         let get_size = |entry: &Entry| match &entry.payload {
@@ -313,6 +340,9 @@ impl Group {
             EntryPayload::EpochStart(start) => size_of_val(&**start),
         };
         let size = entries.iter().map(get_size).sum();
+        if self.must_hold(context, follower) {
+            context.credit_order.exposures.add_held_bytes(self.id, size as u64);
+        }
         self.send_append(context, follower, entries);
         size
     }
@@ -322,13 +352,16 @@ impl Group {
             context.stages.record_sent_entries(context.now.monotonic, follower.node_id, self.id, entry.index);
         }
         match self.replica.build_append(follower, entries) {
+            Ok(message) if self.must_hold(context, follower) => {
+                context.peers.send_to_replica(follower, &Item::HeldAppend { group_id: self.id, message })
+            }
             Ok(message) => context.peers.send_to_replica(follower, &Item::Consensus { group_id: self.id, message }),
             Err(error) => self.restart_after_failure(context, follower, &error),
         }
     }
 
     /// Resynchronizes with `follower`, and resumes its catch-up after a pause.
-    pub fn restart_after_failure(
+    fn restart_after_failure(
         &mut self,
         context: &mut ShardContext,
         follower: ReplicaId,

@@ -63,7 +63,7 @@ impl Group {
             if self.replica.get_holder().is_none() {
                 self.mark_ready(context);
             }
-            return context.catch_up.backfills.remove_current_group();
+            return context.catch_up.get_backfills().remove_current_group();
         };
         if await_backfill_window(context, progress.holder).is_none() {
             return;
@@ -83,7 +83,7 @@ impl Group {
     pub(super) fn read_backfill_part(&mut self, context: &mut ShardContext, first_index: LogIndex, max_bytes: usize) {
         let mut entries = Vec::new();
         match context.storage.read_entries(self.id, first_index, max_bytes, &mut entries) {
-            Ok(Lookup::Pending(read_id)) => context.catch_up.backfills.start_read(read_id),
+            Ok(Lookup::Pending(read_id)) => context.catch_up.get_backfills().start_read(read_id),
             result => self.send_backfill_part(context, result.map(|_| entries)),
         }
     }
@@ -96,7 +96,7 @@ impl Group {
         let Some(progress) = self.find_incomplete_tail(context) else { return };
         entries.retain(|entry| entry.index <= progress.base_index);
         if entries.is_empty() {
-            return context.catch_up.backfills.record_failure(now);
+            return context.catch_up.get_backfills().record_failure(now);
         }
         let byte_count = charge_part(context, &entries);
         let (base_index, entry_count) = (entries[0].index.get_previous(), entries.len());
@@ -104,7 +104,7 @@ impl Group {
             Ok(mut request) => {
                 self.request_retention(context, &mut request);
                 self.tail.backfill_entry_count = Some(entry_count * PART_BYTES / byte_count);
-                context.catch_up.backfills.await_base(now, progress.base_index);
+                context.catch_up.get_backfills().await_base(now, progress.base_index);
                 self.send_part(context, progress.holder, request);
             }
             // The read has ended before the base.
@@ -114,7 +114,14 @@ impl Group {
 
     pub(super) fn send_part(&self, context: &mut ShardContext, holder: ProcessId, request: TailRequest) {
         if let Some(link) = context.peers.get_link(holder.replica_id.node_id).filter(|link| link.remote == holder) {
+            let previous_bytes = link.get_sent_bytes();
             link.send_backfill_item(&Item::TailRequest { group_id: self.id, request });
+            let byte_count = (link.get_sent_bytes() - previous_bytes) as usize;
+            context.catch_up.record_tail_part(
+                context.now.monotonic,
+                context.get_route(holder.replica_id.node_id),
+                byte_count,
+            );
         }
     }
 }
@@ -124,7 +131,7 @@ pub(super) fn await_backfill_window(context: &mut ShardContext, holder: ProcessI
     let link = context.peers.get_link(holder.replica_id.node_id);
     let link_id = link.and_then(|link| (link.count_backfill_bytes_in_flight() < WINDOW_BYTES).then_some(link.id));
     if link_id.is_none() {
-        context.catch_up.backfills.delay_next_part(context.now.monotonic, WINDOW_POLL_INTERVAL);
+        context.catch_up.get_backfills().delay_next_part(context.now.monotonic, WINDOW_POLL_INTERVAL);
     }
     link_id
 }
@@ -133,7 +140,7 @@ pub(super) fn await_backfill_window(context: &mut ShardContext, holder: ProcessI
 pub(super) fn charge_part(context: &mut ShardContext, entries: &[Entry]) -> usize {
     let byte_count: usize = entries.iter().map(count_entry_bytes).sum();
     let duration = Duration::from_secs_f64(byte_count as f64 / context.config.catch_up_bytes_per_second as f64);
-    context.catch_up.backfills.delay_next_part(context.now.monotonic, duration);
+    context.catch_up.get_backfills().delay_next_part(context.now.monotonic, duration);
     context.counters.tail_backfill_bytes += byte_count as u64;
     byte_count
 }

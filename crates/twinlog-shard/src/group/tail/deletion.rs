@@ -22,7 +22,7 @@ impl Group {
     }
 
     /// Returns the holders of the epoch of `index` and of all later ones.
-    pub(super) fn list_logged_holders(&self, index: LogIndex) -> impl Iterator<Item = ReplicaId> {
+    pub(in crate::group) fn list_logged_holders(&self, index: LogIndex) -> impl Iterator<Item = ReplicaId> {
         let runs = self.replica.get_log().get_runs();
         let earlier_count = runs.partition_point(|run| run.first_index <= index);
         runs[earlier_count.saturating_sub(1)..].iter().filter_map(|run| run.start.tail.get_holder())

@@ -86,7 +86,7 @@ impl Group {
             let create_replacement = || Box::new(Replacement { round, requested_at, confirmed_at: None });
             self.replace_holder(context, replacement.unwrap_or_else(create_replacement));
         } else if self.find_incomplete_tail(context).is_some() || self.find_next_holder(context).is_some() {
-            context.catch_up.backfills.add_group(self.id);
+            context.catch_up.get_backfills().add_group(self.id);
         }
     }
 
@@ -102,7 +102,7 @@ impl Group {
                 if self.await_holder_window(context, holder) {
                     return;
                 }
-                let buffer = &mut context.catch_up.entry_buffer;
+                let buffer = &mut context.entry_buffer;
                 let Ok(Lookup::Ready(())) =
                     context.storage.read_entries(self.id, next_index, MAX_MESSAGE_BYTES, buffer)
                 else {
@@ -149,7 +149,7 @@ impl Group {
             context.peers.get_healthy_link(holder.replica_id.node_id).filter(|link| link.remote == holder)?.id;
         if self.tail.link_id.replace(link_id) != Some(link_id) {
             self.step_replica(context, |replica, context| replica.resend_to_holder(context, holder.replica_id.node_id));
-            context.catch_up.backfills.reset_failures();
+            context.catch_up.get_backfills().reset_failures();
             if self.replica.get_holder_progress().is_some_and(|progress| !progress.is_append_due) {
                 // The acknowledgement of a trim may be lost.
                 self.send_tail_append(context, holder, Entries::new());

@@ -97,18 +97,18 @@ impl Group {
             self.tail.started_tails.iter_mut().for_each(|started| started.protected_index = LogIndex(0));
         }
         let Some(mut prefill) = self.tail.prefill.take_if(|prefill| first_index == Some(prefill.next_index)) else {
-            return context.catch_up.backfills.record_failure(context.now.monotonic);
+            return context.catch_up.get_backfills().record_failure(context.now.monotonic);
         };
         prefill.next_index.0 += entries.len() as u64;
         charge_part(context, &entries[..entries.partition_point(|entry| entry.index <= prefill.paced_index)]);
         let Ok(request) = self.replica.build_tail_prefill(entries.into()) else {
-            return context.catch_up.backfills.record_failure(context.now.monotonic);
+            return context.catch_up.get_backfills().record_failure(context.now.monotonic);
         };
         self.send_part(context, holder, request);
         if prefill.next_index <= commit_index {
             self.tail.prefill = Some(prefill);
         } else {
-            context.catch_up.backfills.remove_current_group();
+            context.catch_up.get_backfills().remove_current_group();
             context.counters.holder_changes += 1;
             self.step_replica(context, Replica::replace_holder);
         }

@@ -40,7 +40,8 @@ impl Group {
 
     pub(super) fn find_remote_holder(&self, context: &ShardContext) -> Option<ProcessId> {
         let holders = context.holder_candidates.get_remote_holders();
-        if holders.is_empty() || !self.has_transfers(context) {
+        // A holder cannot hold back a credit, which a forced recovery would append from its tail (X23).
+        if holders.is_empty() || !self.has_transfers(context) || self.may_have_exposed_credits(context) {
             return None;
         }
         let peer = self.replica.get_peer();

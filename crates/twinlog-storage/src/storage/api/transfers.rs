@@ -1,15 +1,15 @@
 //! Starts and installs snapshots, and passes the messages of peers to the parts that they concern.
 
 use bytes::Bytes;
-use twinlog_consensus::{GroupId, LogIndex, NodeId};
+use twinlog_consensus::{GroupId, LogIndex, LogSummary, NodeId};
 
 use crate::disk::layout::losses::Losses;
 use crate::orphans::entry_search::LostEntries;
-use crate::storage::transfer::fetcher::Chunk;
+use crate::storage::transfer::fetcher::{Chunk, Goal};
 use crate::storage::transfer::message::{ChunkRequest, ChunkScope, Message};
 use crate::storage::transfer::sender::send_loss_report;
 use crate::storage::transfer::snapshots::{ValidOffer, enforce_space_limit};
-use crate::{DecodeError, Storage, StorageError, WriteSequence};
+use crate::{DecodeError, Storage, StorageError, TransferProgress, WriteSequence};
 
 impl Storage {
     /// Starts or resumes sending the group's log to `peer`, which must have a replica. The snapshot ends at
@@ -26,6 +26,23 @@ impl Storage {
             return Err(StorageError::Damaged { group_id, detail });
         }
         self.sender.offer_snapshot(&mut self.context, group_id, peer, snapshot_context)
+    }
+
+    /// Returns the state of the group's outgoing transfer, if one runs.
+    pub fn find_outgoing_transfer(&self, group_id: GroupId) -> Option<TransferProgress> {
+        self.sender.find_progress(group_id)
+    }
+
+    /// Restarts the timeout of a transfer whose receiver has staged the snapshot, and so requests nothing.
+    pub fn prolong_transfer(&mut self, group_id: GroupId) {
+        self.sender.prolong_transfer(group_id);
+    }
+
+    /// Returns the fields of the group's last [`crate::Event::SnapshotStaged`], while that snapshot can be installed.
+    pub fn find_staged_snapshot(&self, group_id: GroupId) -> Option<(NodeId, &LogSummary, &[u8])> {
+        let download = self.fetcher.get_download(group_id).filter(|download| download.is_staged())?;
+        let Goal::Snapshot { offer, .. } = &download.goal else { return None };
+        Some((download.peer, &offer.summary, &offer.context))
     }
 
     /// Atomically replaces the whole log and the applied state with the staged snapshot, which must

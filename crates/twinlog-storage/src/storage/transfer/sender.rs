@@ -19,7 +19,7 @@ use crate::disk::{Disk, ReadError, ReadErrorKind};
 use crate::storage::context::Context;
 use crate::storage::scheduler::IoClass;
 use crate::storage::trim_limits::HOLD_TICK_COUNT;
-use crate::{Event, StorageError, TransferOutcome};
+use crate::{Event, StorageError, TransferOutcome, TransferProgress};
 
 /// The hold after a transfer that was cancelled within the compacted prefix, or ten minutes. It outlasts a reboot of the
 /// receiver, whose staged data a dropped tombstone would make useless.
@@ -38,6 +38,7 @@ struct OutgoingTransfer {
     idle_tick_count: u32,
     /// True if the peer's last request shows that it has received a part of the compacted prefix.
     is_within_prefix: bool,
+    progress: TransferProgress,
 }
 
 pub(in crate::storage) struct ChunkCompletion {
@@ -84,6 +85,16 @@ impl Sender {
     pub fn record_progress(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) {
         if let Some(transfer) = self.get_transfer(group_id, peer, transfer_id) {
             transfer.silent_tick_count = 0;
+        }
+    }
+
+    pub fn find_progress(&self, group_id: GroupId) -> Option<TransferProgress> {
+        self.transfers.get(&group_id).map(|transfer| transfer.progress)
+    }
+
+    pub fn prolong_transfer(&mut self, group_id: GroupId) {
+        if let Some(transfer) = self.transfers.get_mut(&group_id) {
+            transfer.idle_tick_count = 0;
         }
     }
 
@@ -218,6 +229,7 @@ impl Sender {
             && transfer.peer == peer
         {
             transfer.is_within_prefix = (LogIndex(2)..=prefix.compacted_index).contains(&request.first_index);
+            transfer.progress.received_index = request.first_index.get_previous();
         }
         self.running_job_count += 1;
         context.trim_limits.extend_hold(group_id, HOLD_TICK_COUNT);
@@ -294,6 +306,7 @@ impl Sender {
         let layout = &log.stored.layout;
         let mut summary = log.get_summary().clone();
         summary.truncate(log.get_applied_index());
+        let progress = TransferProgress { received_index: LogIndex(0), last_index: summary.get_last_index() };
         let (state, prefix) = (log.get_state().encode(), describe_prefix(&context.disk, layout));
         let (offer, losses) =
             (Offer { transfer_id, summary, state, prefix, context: snapshot_context }, &layout.losses);
@@ -303,7 +316,14 @@ impl Sender {
         context.trim_limits.start_transfer(group_id);
         self.transfers.insert(
             group_id,
-            OutgoingTransfer { peer, transfer_id, silent_tick_count: 0, idle_tick_count: 0, is_within_prefix: false },
+            OutgoingTransfer {
+                peer,
+                transfer_id,
+                silent_tick_count: 0,
+                idle_tick_count: 0,
+                is_within_prefix: false,
+                progress,
+            },
         );
         context.timers.request_poll();
         Ok(())

@@ -1,8 +1,9 @@
-//! Checks transfers, holds and snapshots (X1 to X19 of `docs/internals/transfers.md`).
+//! Checks transfers, holds and snapshots (X1 to X23 of `docs/internals/transfers.md`).
 //!
 //! Every credit of the load has a header with a unique number, by which it is found at both ends of its channel.
 
 mod channels;
+mod rack_order;
 mod replies;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ pub(super) struct LedgerChecks {
     /// The source and the destination of each channel that was repaired although records were trimmed or lost.
     incomplete_channels: BTreeSet<(u32, u32)>,
     seals: Vec<Seal>,
+    rack_order: rack_order::RackOrder,
     /// Set once corruption may have made a key unreadable.
     may_have_lost_keys: bool,
 }

@@ -1,0 +1,163 @@
+//! Connects the barrier of [`crate::credit_order`] with the groups, the peers and the other nodes of the rack (X23).
+
+use std::collections::BTreeSet;
+
+use twinlog_consensus::{GroupId, LogIndex, Message, MessageBody, ProcessId};
+use twinlog_proto::v1::{self as api, ErrorCode};
+
+use super::Shard;
+use crate::context::ShardContext;
+use crate::credit_order::{BarrierIo, CreditOrder, Envelope, HeldInput, NodeSurvey, PeerMessage};
+use crate::interface::Output;
+use crate::peers::frame::Item;
+
+/// Bounds the time of a loop iteration after a release. An input is about one round of a catch-up.
+const MAX_APPLIED_INPUTS_PER_ITERATION: usize = 8;
+
+impl ShardContext {
+    /// Makes one call on the credit order, and sends its messages. Those for this node are handled at once.
+    fn step_credit_order(&mut self, call: impl FnOnce(&mut CreditOrder, &mut BarrierIo)) {
+        let node_id = self.get_node_id();
+        let mut io = BarrierIo {
+            now: self.now.monotonic,
+            node_id,
+            metadata: &self.metadata,
+            random: &mut self.random,
+            counters: &mut self.counters,
+            rack_messages: Vec::new(),
+            peer_messages: Vec::new(),
+        };
+        call(&mut self.credit_order, &mut io);
+        while let Some((recipient, message)) = io.rack_messages.pop() {
+            if recipient == node_id {
+                self.credit_order.handle_rack_message(&mut io, node_id, message);
+            } else {
+                let message = Envelope { cluster_id: self.metadata.cluster_id, sender: node_id, message }.encode();
+                self.outputs.push(Output::SendChannelMessage { node_id: recipient, message });
+            }
+        }
+        for (recipient, message) in io.peer_messages {
+            let node_ids = self.peers.list_statuses(io.now).map(|(node_id, _)| node_id);
+            for node_id in Vec::from_iter(node_ids.filter(|node_id| recipient.is_none_or(|id| id == *node_id))) {
+                self.peers.send_to_node(node_id, &Item::CreditOrder(message));
+            }
+        }
+    }
+}
+
+impl Shard {
+    /// Returns the index up to which the node holds entries or a snapshot of a group, for checkers.
+    pub fn find_held_index(&self, group_id: GroupId) -> Option<LogIndex> {
+        self.context.credit_order.held_inputs.find_last_index(group_id)
+    }
+
+    /// Returns how often the node has stopped to wait for missing debits, for checkers.
+    pub fn count_barrier_timeouts(&self) -> u64 {
+        self.context.counters.credit_barrier_timeouts
+    }
+
+    pub(super) fn handle_barrier_envelope(&mut self, bytes: &[u8]) -> Result<(), api::Error> {
+        let Envelope { cluster_id, sender, message } =
+            Envelope::decode(bytes).map_err(|error| api::Error::invalid_argument(error.to_string()))?;
+        self.context.check_message_cluster(cluster_id)?;
+        self.context.step_credit_order(|order, io| order.handle_rack_message(io, sender, message));
+        Ok(())
+    }
+
+    pub(super) fn handle_barrier_item(&mut self, sender: ProcessId, message: PeerMessage) {
+        let (context, node_id) = (&mut self.context, sender.replica_id.node_id);
+        match message {
+            PeerMessage::SnapshotHeld { group_id, last_index } => {
+                if let Some(group) = self.groups.get_mut(group_id) {
+                    group.handle_held_snapshot(context, sender.replica_id, last_index);
+                }
+            }
+            PeerMessage::Mark(round_id) => {
+                context.step_credit_order(|order, io| order.handle_mark(io, node_id, round_id))
+            }
+            PeerMessage::Marked(round_id) => context.credit_order.handle_marked(node_id, round_id),
+            PeerMessage::Released(round_id) => context.step_credit_order(|order, io| order.release_round(io, round_id)),
+            PeerMessage::Apply { group_id } => context.credit_order.held_inputs.release_group(group_id),
+        }
+    }
+
+    pub(super) fn hold_append(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
+        if self.groups.get(group_id).is_none() {
+            return self.handle_message(sender, group_id, message);
+        }
+        let input = HeldInput::Append { sender, message };
+        self.context.credit_order.held_inputs.hold_input(group_id, sender.replica_id.node_id, input);
+    }
+
+    /// Must precede each message for a replica. An append that is not held continues the held ones.
+    #[inline]
+    pub(super) fn order_after_held_inputs(&mut self, group_id: GroupId, body: &MessageBody) {
+        let held_inputs = &mut self.context.credit_order.held_inputs;
+        if !held_inputs.contains_group(group_id) {
+            return;
+        }
+        match body {
+            MessageBody::Append(_) => held_inputs.release_group(group_id),
+            MessageBody::Synchronize { .. } => held_inputs.restart_stream(group_id),
+            _ => return,
+        }
+        while self.apply_released_input(group_id) {}
+    }
+
+    pub(super) fn advance_credit_order(&mut self) {
+        if self.context.credit_order.is_coordinating() {
+            self.context.step_credit_order(CreditOrder::poll_nodes);
+        }
+        if self.context.credit_order.needs_survey(self.context.now.monotonic) {
+            let survey = self.survey_exposed_groups();
+            self.context.step_credit_order(|order, io| order.handle_survey(io, &survey));
+        }
+        for group_id in self.context.credit_order.take_released_groups() {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.handle_release(&mut self.context);
+            }
+        }
+        for _ in 0..MAX_APPLIED_INPUTS_PER_ITERATION {
+            let Some(group_id) = self.context.credit_order.held_inputs.find_released_group() else { break };
+            self.apply_released_input(group_id);
+        }
+    }
+
+    fn survey_exposed_groups(&mut self) -> NodeSurvey {
+        let context = &mut self.context;
+        // A survivor that has restarted knows its exposure only once it is elected again.
+        let unelected_count = self.groups.list_groups().filter(|group| group.may_inherit_exposure(context)).count();
+        let mut survey = NodeSurvey {
+            missing_entry_count: unelected_count as u64,
+            follower_node_ids: BTreeSet::new(),
+            is_waiting: false,
+        };
+        for (group_id, exposure) in Vec::from_iter(context.credit_order.exposures.list_exposures()) {
+            if let Some(group) = self.groups.get(group_id) {
+                group.add_to_survey(context, exposure, &mut survey);
+            }
+        }
+        survey
+    }
+
+    /// Returns false if the group has no released input.
+    fn apply_released_input(&mut self, group_id: GroupId) -> bool {
+        match self.context.credit_order.held_inputs.pop_released_input(group_id) {
+            Some(HeldInput::Append { sender, message }) => self.handle_message(sender, group_id, message),
+            Some(HeldInput::Snapshot(last_position)) => self.offer_held_snapshot(group_id, last_position),
+            None => return false,
+        }
+        true
+    }
+}
+
+impl ShardContext {
+    /// Fails unless `cluster_id`, which a message from another node names, is that of this cluster.
+    pub(super) fn check_message_cluster(&self, cluster_id: u64) -> Result<(), api::Error> {
+        if cluster_id == self.metadata.cluster_id {
+            return Ok(());
+        }
+        let message = format!("the message is from cluster {cluster_id:016x}, not {:016x}", self.metadata.cluster_id);
+        Err(api::Error::not_applied(ErrorCode::PermissionDenied, message))
+    }
+}

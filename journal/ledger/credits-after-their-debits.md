@@ -1,0 +1,68 @@
+# Credits cross the rack link after their debits
+
+## Problem
+
+In a rack cut, credits flow on copies in the winning rack ([why](credits-wait-for-both-racks.md)). After the heal, each group caught up by itself.
+If that rack was lost meanwhile, the other had credits, and the payments that had spent them, without their debits. The repair reversed those credits.
+
+`transfers/rack_cut_then_rack_loss.py` limits the rack link so that the catch-up takes about 10 s. Before this change, one run each:
+
+| Loss after | 0.1 s | 2.5 s | 5 s | 7.5 s |
+|---|---|---|---|---|
+| Overdrawn accounts, of 160 | 0 | 17 | 26 | 41 |
+
+The user accepts the loss of writes with one copy, but no overdraft.
+
+## No order of the groups is enough
+
+The groups have paid each other, so each log has credits whose debits are in the other. A log crosses as a prefix.
+
+| Option | Assessment |
+|---|---|
+| Sources first | The dependencies have cycles. |
+| All logs advance by logical time, each credit after its debit | Sound. But one round can cover only the delay of a credit, a few ms, and takes at least as long. The catch-up would last as long as the cut. |
+| A destination pairs only after its sources | The forced recovery keeps an unpaired replica's log too, with its credits. |
+| The recovery chooses a consistent cut | It cannot take back applied entries or an installed snapshot. With uncommitted entries it could, but those stay in memory, exclude bulk transfers, and change R12. |
+| The backlog first goes to tails in the other rack, and the recovery cuts those | Each byte crosses the link twice. |
+| **Followers hold what they receive, and apply it after a barrier** | Chosen. Consensus sees only delayed messages, so its rules and their model check are unchanged. |
+
+Only the last was built.
+
+## Design
+
+- **Exposure.** A leader notes up to which index it has paid debits on copies in its rack alone, and whether it has logged such a credit. A group without either pairs as before.
+- **Holding.** A follower in the other rack keeps the appends of a group with exposed credits in memory, and a snapshot staged on disk. The leader stops at its last exposed debit.
+  Memory suffices, because the fault is the loss of the other rack.
+- **The barrier has two phases.** A first draft compared logical times. That needs a promise about the next timestamp of an idle group, which a clock that steps back breaks.
+  One phase alone is unsound on a flapping link: a source that has reported can be cut off again, and pay a destination that reports later.
+- **The release must be atomic under the loss of the senders.** Each node passes it on to all its peers, and the links to the holders connect a rack. So if one follower applies, all do.
+  The witness could have stored the decision, but then a catch-up would need the witness.
+- **The coordinator** is the first node of the rack, reached like the destination of a credit. Gossip would need none, but placements are local, so it would take about 75 hops at 600 nodes.
+  A sweep by every node, as for X20, would be 1.2 million probes.
+- **A tail does not move to the other rack** while its group has exposed credits, because a forced recovery appends it. And a destination logs such a credit only once its epoch needs no node
+  of the other rack, which would otherwise get it when the link returns.
+
+## A stuck group
+
+A group whose follower stays down cannot copy its debits, and its tail waits for the barrier. So the coordinator gives up after 5 s in which no node has advanced, logs a warning,
+and counts `credit_barrier_timeouts`. Only the debits of the stuck groups are then missing, until their tails have moved. A node that advances slowly is waited for until 60 s after half of the others were ready,
+or twice their time. The timer does not run while the racks are cut again.
+
+A group in a rebuild, or with both replicas in one rack, is not waited for. The loss of its rack takes its whole history.
+
+## Where features meet
+
+| Feature | Effect | Test |
+|---|---|---|
+| A failover | A new leader whose log has solo epochs that the other rack lacks counts as exposed. Until its election, its node is not ready. A follower's own campaign is refused as before. | `survivor_that_has_restarted_in_the_cut_keeps_the_order` |
+| One copy with a tail | The tail stays in the survivor's rack until the release. | `stuck_group_delays_the_others_for_a_bounded_time`, and the check of retained tails |
+| A move or rebuild | A learner in the other rack holds too. Nobody waits for it. | Random seeds |
+| A forced recovery and its repair | What is held and not released is lost, like what has not crossed. The repair then has nothing to reverse. | `loss_of_the_winning_rack_during_*` |
+| Backup and restore | A backup reads up to the tail as before. A restore has no exposure. | Random seeds with a backup |
+| Retention | A held snapshot keeps its transfer, and so delays compaction like any other. | Random seeds |
+| A full disk | A follower without space is stuck. | Random seeds |
+| Access lists | The barrier's messages are `deliver` calls, which only nodes may make. | Existing tests of that call |
+| A wrong clock | Only monotonic timers take part, and only to give up. | Random seeds |
+| The rolling upgrade | Nothing is held before format version 7. A cut that began before the finalization is not ordered. | `cut_without_credits_needs_no_barrier_and_format_6_has_none` |
+
+The simulator checks after each step of a node that each credit in its logs and retained tails has its debit in that rack (`checker/ledger/rack_order.rs`).
