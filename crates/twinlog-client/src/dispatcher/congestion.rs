@@ -101,6 +101,11 @@ impl Congestion {
         self.scaled_window.is_some_and(|window| 2 * (self.outstanding_count + 1) > window / SUCCESSES_PER_GROWTH)
     }
 
+    /// Returns whether the window is full, and the node has decided no call for `timeout_ms`.
+    pub fn is_window_stuck(&self, now_ms: u64, timeout_ms: u64) -> bool {
+        !self.is_window_open() && now_ms > self.get_progress_time_ms() + timeout_ms
+    }
+
     pub fn is_window_open(&self) -> bool {
         self.scaled_window.is_none_or(|window| self.outstanding_count < window / SUCCESSES_PER_GROWTH)
     }
@@ -130,7 +135,7 @@ impl Dispatcher {
     /// group would otherwise fill the window, and block all groups.
     pub(super) fn reopen_window(&mut self, node_id: u32) {
         let congestion = &mut self.links.entry(node_id).or_default().congestion;
-        if !congestion.is_window_open() && self.now_ms > congestion.get_progress_time_ms() + self.hedge_delay_ms {
+        if congestion.is_window_stuck(self.now_ms, self.hedge_delay_ms) {
             congestion.scaled_window = Some((congestion.outstanding_count + 1) * SUCCESSES_PER_GROWTH);
             self.resume_blocked_groups(node_id);
         }

@@ -1,6 +1,7 @@
 //! Whether a node can be reached.
 //!
-//! A node is pinged only while it leaves calls unanswered, so an idle connection carries no traffic.
+//! A node is pinged only while it leaves calls unanswered, so an idle connection carries no traffic. The longer it stays
+//! slow, the rarer are the pings and the probes. At a fixed rate, those of many clients keep a cluster overloaded.
 
 /// A node is pinged only after this much silence, so that an overloaded one spends no time on pings.
 const MIN_SILENCE_MS: u64 = 45;
@@ -14,6 +15,10 @@ const MIN_BYTES_PER_MS: u64 = 1000;
 /// nodes that take over.
 const MAX_PROBES_PER_PERIOD: u32 = 16;
 const PROBE_PERIOD_MS: u64 = 20;
+/// A node that is slow for longer than a failover is probably overloaded. It then gets one ping and causes one probe in
+/// each interval of half that duration, up to the second value.
+const FAILOVER_DURATION_MS: u64 = 300;
+const MAX_CHECK_INTERVAL_MS: u64 = 1000;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 enum State {
@@ -36,7 +41,15 @@ pub struct Health {
     min_round_trip_ms: Option<u64>,
     /// A sent batch may be in transit until this time.
     transfer_end_ms: u64,
-    /// The start of the last period of probes about this node's groups, and their number.
+    slowness: Option<Slowness>,
+}
+
+/// A period in which the node has decided no call in time.
+struct Slowness {
+    start_ms: u64,
+    /// When the client last found a call overdue.
+    overdue_time_ms: u64,
+    /// The end of the current period of probes, and how many more it allows.
     probe_period: (u64, u32),
 }
 
@@ -70,13 +83,33 @@ impl Health {
         }
     }
 
-    /// Returns true if another replica may be asked about a group of this node, which decides no call.
+    /// Records that the node has left a call unanswered for too long.
+    pub fn record_overdue_call(&mut self, now_ms: u64) {
+        // An old slowness says nothing about a node that has had no call since.
+        self.slowness.take_if(|slowness| now_ms > slowness.overdue_time_ms + MAX_CHECK_INTERVAL_MS);
+        let new_slowness = Slowness { start_ms: now_ms, overdue_time_ms: now_ms, probe_period: (now_ms, 0) };
+        self.slowness.get_or_insert(new_slowness).overdue_time_ms = now_ms;
+    }
+
+    /// Records that the node has decided a call `delay_ms` after its submission. One from `overdue_ms` on was slow.
+    pub fn record_decided_call(&mut self, delay_ms: u64, overdue_ms: u64) {
+        self.slowness.take_if(|_| delay_ms < overdue_ms + self.min_round_trip_ms.unwrap_or(0));
+    }
+
+    /// Returns `None` unless the node has been slow for longer than a failover.
+    fn get_check_interval_ms(&self, now_ms: u64) -> Option<u64> {
+        let duration_ms = now_ms - self.slowness.as_ref()?.start_ms;
+        (duration_ms > FAILOVER_DURATION_MS).then(|| (duration_ms / 2).min(MAX_CHECK_INTERVAL_MS))
+    }
+
+    /// Returns true if another replica may be asked about a group of this node, which has an overdue call.
     pub fn acquire_probe(&mut self, now_ms: u64) -> bool {
-        if now_ms >= self.probe_period.0 + PROBE_PERIOD_MS {
-            self.probe_period = (now_ms, 0);
+        let check_period = self.get_check_interval_ms(now_ms).map(|interval_ms| (now_ms + interval_ms, 1));
+        let Some(Slowness { probe_period, .. }) = &mut self.slowness else { return false };
+        if now_ms >= probe_period.0 {
+            *probe_period = check_period.unwrap_or((now_ms + PROBE_PERIOD_MS, MAX_PROBES_PER_PERIOD));
         }
-        self.probe_period.1 += 1;
-        self.probe_period.1 <= MAX_PROBES_PER_PERIOD
+        probe_period.1.checked_sub(1).inspect(|remaining_count| probe_period.1 = *remaining_count).is_some()
     }
 
     pub fn record_sent_batch(&mut self, now_ms: u64, byte_count: usize) {
@@ -84,8 +117,9 @@ impl Health {
     }
 
     /// Returns the deadline of a new ping, or `None` if the node needs none.
-    pub fn start_ping(&mut self, now_ms: u64) -> Option<u64> {
-        let has_recent_contact = self.contact_time_ms.is_some_and(|time_ms| now_ms < time_ms + MIN_SILENCE_MS);
+    pub fn start_ping(&mut self, now_ms: u64, is_urgent: bool) -> Option<u64> {
+        let min_silence_ms = self.get_check_interval_ms(now_ms).filter(|_| !is_urgent).unwrap_or(MIN_SILENCE_MS);
+        let has_recent_contact = self.contact_time_ms.is_some_and(|time_ms| now_ms < time_ms + min_silence_ms);
         if has_recent_contact || self.ping_times_ms.is_some() || !self.is_reachable() {
             return None;
         }

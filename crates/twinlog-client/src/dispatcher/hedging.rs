@@ -111,8 +111,10 @@ impl Dispatcher {
     }
 
     pub(super) fn send_ping(&mut self, node_id: u32) {
-        let link = self.links.get_mut(&node_id).filter(|link| !link.is_closed());
-        if let Some(deadline_ms) = link.and_then(|link| link.health.start_ping(self.now_ms)) {
+        let Some(link) = self.links.get_mut(&node_id).filter(|link| !link.is_closed()) else { return };
+        // The answer admits a call of another group, so that ping must not become rarer.
+        let is_urgent = link.congestion.is_window_stuck(self.now_ms, self.hedge_delay_ms);
+        if let Some(deadline_ms) = link.health.start_ping(self.now_ms, is_urgent) {
             self.effects.pinged_node_ids.push(node_id);
             self.start_timer(deadline_ms, Timer::Ping { node_id });
         }
@@ -154,20 +156,17 @@ impl Dispatcher {
     pub(super) fn send_probe(&mut self, group: u32) {
         self.record_stall(group);
         self.select_target(group);
-        self.send_ping(self.groups[group as usize].target_node_id);
-        let Group { hedge, target_node_id, .. } = &self.groups[group as usize];
+        let target_node_id = self.groups[group as usize].target_node_id;
+        self.links.entry(target_node_id).or_default().health.record_overdue_call(self.now_ms);
+        self.send_ping(target_node_id);
+        let hedge = &self.groups[group as usize].hedge;
         // A probed node that has become the target may be the silent one.
-        if hedge.probed_node_id.is_some_and(|node_id| node_id != *target_node_id) {
+        if hedge.probed_node_id.is_some_and(|node_id| node_id != target_node_id) {
             return;
         }
-        let target_node_id = *target_node_id;
-        let is_early =
-            self.lacks_recent_progress(target_node_id) && self.now_ms < hedge.start_time_ms + self.hedge_delay_ms;
         let Some(node_id) = self.find_other_replica(group, hedge.probe_count) else { return };
         let health = &mut self.links.entry(target_node_id).or_default().health;
-        if !health.is_isolated()
-            && ((is_early && !health.acquire_probe(self.now_ms)) || !self.hedge_limits.acquire_probe())
-        {
+        if !(health.is_isolated() || (health.acquire_probe(self.now_ms) && self.hedge_limits.acquire_probe())) {
             return;
         }
         let hedge = &mut self.groups[group as usize].hedge;

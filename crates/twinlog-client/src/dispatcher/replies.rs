@@ -104,7 +104,7 @@ impl Dispatcher {
         call.correct_result(&mut result);
         let (kind, sequence) = (call.kind, call.assigned_sequence);
         let logged_sequence = sequence.filter(|_| !matches!(&result, CallResult::Error(error) if !error.logged));
-        let (header, is_append) = (result.get_header(), call.is_append());
+        let (header, is_append, delay_ms) = (result.get_header(), call.is_append(), call.get_age_ms(self.now_ms));
         if let (CallKind::Routed(group), CallResult::Scan(page)) = (kind, &result)
             && page.next_cursor.is_none()
             && page.two_copy_offset < page.end_offset
@@ -114,6 +114,8 @@ impl Dispatcher {
         self.complete_call(call_id, result);
         let CallKind::Routed(group) = kind else { return };
         self.hedge_limits.record_answered_call();
+        let overdue_ms = self.get_min_probe_delay_ms();
+        self.links.entry(node_id).or_default().health.record_decided_call(delay_ms, overdue_ms);
         if is_append {
             self.connect_to_replicas(group);
         }

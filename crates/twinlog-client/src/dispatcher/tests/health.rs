@@ -222,3 +222,48 @@ fn single_pause_within_a_reply_extends_no_timeout() {
         assert!(client.dispatcher.get_silence_margin_ms() <= 40, "gap_ms {gap_ms}");
     }
 }
+
+/// Returns the pings and the further calls for each append of a client with 30 appends/s, which is one of a thousand. Each
+/// of four nodes answers a ping after 20 ms, and a call after `call_delay_ms`.
+fn measure_overhead_of_slow_cluster(call_delay_ms: u64) -> f64 {
+    let mut client = TestClient::new();
+    let place_group = |group: u32| GroupPlacement {
+        primary_node_id: group % 4,
+        secondary_node_id: (group + 1) % 4,
+        ..Default::default()
+    };
+    let groups = (0..400).map(place_group).collect();
+    client.dispatcher.update_metadata(Arc::new(ClusterMetadata { groups, ..(*create_metadata(2, 4)).clone() }));
+    (0..4).for_each(|node_id| _ = client.dispatcher.check_reachable(node_id));
+    client.perform_effects();
+    client.silent_nodes.extend(0..4);
+    let (append_count, mut call_count, mut replies) = (300, 0, std::collections::VecDeque::new());
+    for time_ms in 0..append_count * 33 {
+        if time_ms % 33 == 0 {
+            client.submit_with(None, create_append(2 + time_ms as u32 / 33).into(), 1000);
+        }
+        for node_id in 0..4 {
+            for call in client.receive_calls(node_id) {
+                call_count += 1;
+                replies.push_back((time_ms + call_delay_ms, node_id, call));
+            }
+            if time_ms % 20 == 0 && client.dispatcher.links[&node_id].health.get_ping_deadline_ms().is_some() {
+                client.dispatcher.handle_pong(node_id);
+            }
+        }
+        while let Some((_, node_id, call)) = replies.pop_front_if(|(due_time_ms, ..)| *due_time_ms <= time_ms) {
+            let group = call.request.as_ref().unwrap().validate_and_resolve_group(&client.dispatcher.get_metadata());
+            let leader = group.unwrap() % 4;
+            let result = if leader == node_id { create_success(leader, 1) } else { create_redirect(leader) };
+            client.send_reply(node_id, &call, result);
+        }
+        client.advance_time(1);
+    }
+    (call_count - append_count + client.ping_count as u64) as f64 / append_count as f64
+}
+
+#[test]
+fn client_with_few_calls_does_not_multiply_its_load_on_a_slow_cluster() {
+    let overheads = [30, 100, 400, 1500].map(measure_overhead_of_slow_cluster);
+    assert!(overheads[0] == 0.0 && overheads.iter().all(|overhead| *overhead < 0.5), "{overheads:?}");
+}
