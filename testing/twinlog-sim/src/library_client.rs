@@ -13,7 +13,7 @@ use twinlog_client::{
     ClientConfig,
     dispatcher::{Dispatcher, Submission},
 };
-use twinlog_proto::v1::{BatchRequest, Call, CallReply, call::Request, call_reply::Result as CallResult};
+use twinlog_proto::v1::{BatchReply, BatchRequest, Call, CallReply, call::Request, call_reply::Result as CallResult};
 
 use crate::{
     Simulation, Target, Violation,
@@ -41,6 +41,8 @@ pub(crate) struct LibraryClients {
     transmissions: BTreeMap<OperationId, (StreamId, u64)>,
     /// The submission time of each call without a result.
     pending_calls: BTreeMap<OperationId, Duration>,
+    /// By node ID, the process whose last notice has said that it takes over.
+    winning_processes: BTreeMap<u32, ProcessKey>,
     /// Every completed call of a benchmark.
     pub call_samples: Vec<CallSample>,
     /// The callbacks of all calls send their results through this channel.
@@ -51,8 +53,17 @@ pub(crate) struct LibraryClients {
 impl Default for LibraryClients {
     fn default() -> Self {
         let (result_sender, result_receiver) = mpsc::channel();
-        let (clients, streams, transmissions, pending_calls, call_samples) = Default::default();
-        Self { clients, streams, transmissions, pending_calls, call_samples, result_sender, result_receiver }
+        let (clients, streams, transmissions, pending_calls, winning_processes, call_samples) = Default::default();
+        Self {
+            clients,
+            streams,
+            transmissions,
+            pending_calls,
+            winning_processes,
+            call_samples,
+            result_sender,
+            result_receiver,
+        }
     }
 }
 
@@ -96,7 +107,7 @@ struct Stream {
     has_failed: bool,
     /// The batches in flight. Each call is a transmission with its timeout in ms.
     batches: VecDeque<Vec<(OperationId, u32)>>,
-    replies: VecDeque<CallReply>,
+    replies: VecDeque<BatchReply>,
 }
 
 impl Simulation {
@@ -191,7 +202,7 @@ impl Simulation {
                     return Ok(());
                 }
                 let (client, node_id) = (stream.client, stream.node_id);
-                self.update_dispatcher(client, |dispatcher| dispatcher.handle_replies(node_id, vec![reply]))
+                self.update_dispatcher(client, |dispatcher| dispatcher.handle_batch_reply(node_id, reply))
             }
             LibraryEvent::CheckCompletion(operation_id) => {
                 let is_pending = self.library.pending_calls.contains_key(&operation_id);
@@ -208,8 +219,34 @@ impl Simulation {
             self.send_message(Target::Node(node_id), Target::Clients, event);
             return;
         };
-        self.library.streams[stream_id].replies.push_back(CallReply { id, result: Some(result) });
-        let event = Event::Library(LibraryEvent::DeliverReply(stream_id));
+        let replies = vec![CallReply { id, result: Some(result) }];
+        self.send_batch_reply(stream_id, BatchReply { replies, is_taking_over: None });
+    }
+
+    /// Tells each client of the process `key` if its takeover has begun or ended.
+    pub(crate) fn send_takeover_notices(&mut self, key: ProcessKey) {
+        let Some(is_taking_over) = self.find_process(key).map(|process| process.shard.is_taking_over()) else { return };
+        let winners = &mut self.library.winning_processes;
+        let last_winner = if is_taking_over { winners.insert(key.node_id, key) } else { winners.remove(&key.node_id) };
+        if (last_winner == Some(key)) == is_taking_over {
+            return;
+        }
+        let stream_ids = self.library.clients.iter().filter_map(|client| client.stream_ids.get(&key.node_id));
+        for stream_id in Vec::from_iter(stream_ids.copied().filter(|id| self.library.streams[*id].process == Some(key)))
+        {
+            self.send_takeover_notice(stream_id, is_taking_over);
+        }
+    }
+
+    fn send_takeover_notice(&mut self, stream_id: StreamId, is_taking_over: bool) {
+        self.statistics.add_count("takeover_notices", is_taking_over.into());
+        self.send_batch_reply(stream_id, BatchReply { replies: Vec::new(), is_taking_over: Some(is_taking_over) });
+    }
+
+    fn send_batch_reply(&mut self, stream_id: StreamId, reply: BatchReply) {
+        let stream = &mut self.library.streams[stream_id];
+        stream.replies.push_back(reply);
+        let (node_id, event) = (stream.node_id, Event::Library(LibraryEvent::DeliverReply(stream_id)));
         self.send_reliable_message(Target::Node(node_id), Target::Clients, event);
     }
 
@@ -345,6 +382,9 @@ impl Simulation {
         state.stream_ids.insert(node_id, stream_id);
         state.woken_node_ids.lock().expect("no holder panics").insert(node_id);
         self.schedule(KEEPALIVE_INTERVAL, Event::Library(LibraryEvent::CheckKeepalive(stream_id)));
+        if self.library.winning_processes.get(&node_id) == Some(&key) {
+            self.send_takeover_notice(stream_id, true);
+        }
         self.update_dispatcher(client, |dispatcher| dispatcher.handle_connection_established(node_id))
     }
 

@@ -225,7 +225,10 @@ impl Simulation {
         match event {
             Event::StartProcess { node_id } => self.start_process(node_id)?,
             Event::KillProcess(process) => self.kill_process(process),
-            Event::StepProcess(process) => self.handle_step_event(process)?,
+            Event::StepProcess(process) => {
+                self.handle_step_event(process)?;
+                self.send_takeover_notices(process);
+            }
             Event::DeliverInput(process, input) => self.deliver_input(process, input),
             Event::RunJob(process, job) => self.run_job(process, job),
             Event::StepCopy(fault_id) => self.step_copy(fault_id)?,

@@ -105,6 +105,7 @@ impl EventLoop {
             .wal_position
             .set_position(self.shard.find_committing_stamp(), self.shard.get_storage().get_durable_sequence());
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
+        self.io.channels.set_taking_over(self.shard.is_taking_over());
 
         self.io.metrics.record_iteration(start_time.elapsed());
         self.outputs = outputs;

@@ -91,7 +91,8 @@ impl LogBackend {
     ) -> Self {
         let create_budgets = || ClientBudgets::new(&config.limits, config.plan_memory());
         let consumer_host = ConsumerHost::new(network.clone());
-        let forwarder = Arc::new(Forwarder::new(metadata.get_node_id(), network, config, spawner.clone()));
+        let takeovers = shard.subscribe_to_takeovers();
+        let forwarder = Arc::new(Forwarder::new(metadata.get_node_id(), network, config, spawner.clone(), takeovers));
         let pause_monitor = PauseMonitor::new(Instant::now());
         tokio::spawn(PauseMonitor::run_ticks(Arc::downgrade(&pause_monitor)));
         Self {

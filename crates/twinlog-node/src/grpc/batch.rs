@@ -37,6 +37,7 @@ use super::{
     origin::Origin,
     reads::needs_page_permit,
     routing::is_routing_error,
+    takeover_notices::watch_takeovers,
     writer::{MessageWriter, StreamClosed, refuse_request},
 };
 use crate::{
@@ -172,12 +173,16 @@ impl BatchSession<'_> {
         let mut call_batches =
             pin!(Some(read_call_batches(reader, backend.shard.get_queue(), self.caller.get_pause_limits())));
         let mut draining = pin!(backend.shard.get_draining_token().child_token().cancelled_owned());
+        let mut takeover_notices = pin!(watch_takeovers(&backend.shard));
         let (mut end_status, mut is_closed) = (None, false);
         loop {
             let next_call_batch = call_batches.as_mut().as_pin_mut().map(async |mut batches| batches.next().await);
             tokio::select! {
                 biased;
                 result = drive_writer(self.caller, &mut self.writer), if !is_closed => is_closed = result.is_err(),
+                Some(is_taking_over) = takeover_notices.next(), if reports_progress => {
+                    self.unsent.is_taking_over = Some(is_taking_over);
+                }
                 replies = self.shard.receive_replies() => self.handle_shard_replies(replies?),
                 results = poll_fn(|context| poll_indirect_calls(&mut self.indirect_calls, context)) => {
                     let now = Instant::now();
@@ -359,10 +364,10 @@ impl BatchSession<'_> {
     }
 
     fn encode_replies(&mut self) {
-        if !self.unsent.replies.is_empty() {
+        if !self.unsent.replies.is_empty() || self.unsent.is_taking_over.is_some() {
             self.writer.queue_bytes(encode_message(&self.unsent, self.caller.get_budget()));
             self.unsent.replies.clear();
-            self.unsent_bytes = 0;
+            (self.unsent.is_taking_over, self.unsent_bytes) = (None, 0);
         }
     }
 }

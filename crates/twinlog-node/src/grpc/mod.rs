@@ -24,6 +24,7 @@ mod reads;
 mod routing;
 mod schema;
 mod subscription;
+mod takeover_notices;
 mod writer;
 
 use std::sync::Arc;

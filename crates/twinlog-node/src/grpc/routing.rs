@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use twinlog_core::Backoff;
 use twinlog_proto::CursorHandshake;
 use twinlog_proto::v1::{
@@ -404,17 +404,14 @@ impl RoutedCall<'_> {
             }
             request => link.start_attempt(request, self.attempt_deadline),
         };
-        let wait = Duration::from_millis(wait_ms.into());
-        // A leader that is cut off from its peer and from the witness still answers pings.
-        let overdue_time = Instant::now() + wait + self.caller.get_backend().forwarder.get_fence_timeout() * 3 / 4;
+        let (start_time, wait) = (Instant::now(), Duration::from_millis(wait_ms.into()));
+        // Nearly every attempt ends before this, and so never watches for a failover.
+        let slow_time = start_time + wait + self.caller.get_backend().forwarder.get_fence_timeout() / 8;
         let result = tokio::select! {
             biased;
             result = attempt.receive_result() => result.ok_or_else(|| create_link_error(&link)),
-            _ = link.wait_for_state(|state| *state != LinkState::Responsive) => {
-                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id, recipient)).await
-            }
-            () = sleep_until(overdue_time.min(self.times.deadline).into()) => {
-                Box::pin(self.wait_for_overdue_attempt(&mut attempt, &link, node_id, recipient)).await
+            () = wait_for_silence(&link, slow_time.min(self.times.deadline)) => {
+                Box::pin(self.wait_for_slow_attempt(&mut attempt, &link, (node_id, recipient), (start_time, wait))).await
             }
         };
         result.unwrap_or_else(|error| {
@@ -424,18 +421,29 @@ impl RoutedCall<'_> {
         })
     }
 
-    /// Returns the result of `attempt`, or why it should be abandoned.
-    async fn wait_for_overdue_attempt(
+    /// Returns the result of `attempt`, or why it should be abandoned. A healthy node may hold it for `wait`.
+    async fn wait_for_slow_attempt(
         &self,
         attempt: &mut Attempt,
         link: &Link,
-        node_id: u32,
-        recipient: Recipient,
+        (node_id, recipient): (u32, Recipient),
+        (start_time, wait): (Instant, Duration),
     ) -> Result<CallResult, Error> {
+        let forwarder = &self.caller.get_backend().forwarder;
+        let wait_for_lost_leader = async {
+            // A leader that is cut off from its peer and from the witness still answers pings.
+            wait_for_silence(link, start_time + wait + forwarder.get_fence_timeout() * 3 / 4).await;
+            self.wait_for_lost_leader(link, node_id).await
+        };
+        let takeover = forwarder.wait_for_takeover(&self.metadata, self.group, node_id, start_time);
         tokio::select! {
             biased;
             result = attempt.receive_result() => result.ok_or_else(|| create_link_error(link)),
-            error = self.wait_for_lost_leader(link, node_id), if recipient != Recipient::GridRelay => Err(error),
+            successor = takeover, if recipient == Recipient::Leader && self.is_repeatable() => {
+                let message = format!("node {node_id} does not answer, and the rack of node {successor} takes over");
+                Err(Error::not_applied(ErrorCode::Unavailable, message).with_leader_hint(Some(successor)))
+            }
+            error = wait_for_lost_leader, if recipient != Recipient::GridRelay => Err(error),
             // Any other call waits until the link fails, because a false alarm would make its outcome unknown.
             error = self.wait_for_silent_relay(link), if recipient == Recipient::GridRelay && self.is_repeatable() => {
                 Err(error)
@@ -508,6 +516,11 @@ impl RoutedCall<'_> {
             }
         }
     }
+}
+
+/// Returns once `link` is not responsive, or at `deadline`.
+async fn wait_for_silence(link: &Link, deadline: Instant) {
+    let _timed_out = timeout_at(deadline.into(), link.wait_for_state(|state| *state != LinkState::Responsive)).await;
 }
 
 fn create_link_error(link: &Link) -> Error {

@@ -3,6 +3,8 @@
 mod event;
 mod queue;
 
+use std::time::Instant;
+
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use twinlog_proto::v1::{Error, ErrorCode};
@@ -23,6 +25,7 @@ pub(crate) struct ShardHandle {
     queue: ShardQueue,
     unready_reason: watch::Sender<Option<UnreadyReason>>,
     client_pings: watch::Sender<()>,
+    takeover_start: watch::Sender<Option<Instant>>,
     stopping: CancellationToken,
     draining: CancellationToken,
 }
@@ -33,7 +36,16 @@ pub(crate) struct ShardChannels {
     pub replies: ReplySender,
     pub unready_reason: watch::Sender<Option<UnreadyReason>>,
     pub client_pings: watch::Sender<()>,
+    takeover_start: watch::Sender<Option<Instant>>,
     pub draining: CancellationToken,
+}
+
+impl ShardChannels {
+    pub fn set_taking_over(&self, is_taking_over: bool) {
+        if self.takeover_start.borrow().is_some() != is_taking_over {
+            self.takeover_start.send_replace(is_taking_over.then(Instant::now));
+        }
+    }
 }
 
 impl ShardHandle {
@@ -41,16 +53,25 @@ impl ShardHandle {
         let (events, event_receiver) = EventSender::create_channel();
         let (queue, replies) = ShardQueue::start(events.clone(), spawner);
         let (unready_reason, draining) = (watch::Sender::default(), CancellationToken::new());
-        let client_pings = watch::Sender::default();
+        let (client_pings, takeover_start) = (watch::Sender::default(), watch::Sender::default());
         let channels = ShardChannels {
             events: events.clone(),
             replies,
             unready_reason: unready_reason.clone(),
             client_pings: client_pings.clone(),
+            takeover_start: takeover_start.clone(),
             draining: draining.clone(),
         };
         (
-            Self { events, queue, unready_reason, client_pings, stopping: CancellationToken::new(), draining },
+            Self {
+                events,
+                queue,
+                unready_reason,
+                client_pings,
+                takeover_start,
+                stopping: CancellationToken::new(),
+                draining,
+            },
             channels,
             event_receiver,
         )
@@ -74,6 +95,15 @@ impl ShardHandle {
     /// Returns a receiver that changes at each `Output::PingClients`.
     pub fn subscribe_to_client_pings(&self) -> watch::Receiver<()> {
         self.client_pings.subscribe()
+    }
+
+    /// Returns a receiver of the time since which this node's rack takes over all groups.
+    pub fn subscribe_to_takeovers(&self) -> watch::Receiver<Option<Instant>> {
+        self.takeover_start.subscribe()
+    }
+
+    pub fn count_takeover_subscribers(&self) -> usize {
+        self.takeover_start.receiver_count()
     }
 
     pub fn report_client_answer(&self, has_appended: bool) {

@@ -124,3 +124,54 @@ async fn forwarded_read_waits_for_its_whole_wait_ms() {
     let (reply, ()) = tokio::join!(client.read(request), append_later);
     assert_eq!(reply.unwrap().get_ref().records[0].value, "late");
 }
+
+#[tokio::test]
+async fn winning_rack_sends_its_notices_only_on_request_and_forwards_to_the_new_leaders() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let fault_paths = ["faults-0", "faults-1"].map(|name| directory.path().join(name));
+    let end_cut = || fault_paths.iter().for_each(|path| FaultFile::default().save(path).unwrap());
+    end_cut();
+    let edit_config = |config: &mut twinlog_node::NodeConfig| {
+        config.fault_file = config.node_id.map(|node_id| fault_paths[node_id as usize % 2].clone());
+        (config.shard.fence_timeout, config.shard.campaign_timeout) = (Duration::from_secs(1), Duration::from_secs(2));
+    };
+    let cluster = TestCluster::start_with_configs(4, edit_config).await;
+    let open_stream = async |node_id: usize, reports_progress| {
+        let mut request = tonic::Request::new(futures::stream::pending::<BatchRequest>());
+        if reports_progress {
+            request.metadata_mut().insert(twinlog_net::PROGRESS_HEADER, 1.into());
+        }
+        let replies = cluster.nodes[node_id].create_client().batch(request).await.unwrap().into_inner();
+        replies.map(move |reply| (node_id, reply.unwrap().is_taking_over))
+    };
+    let mut streams = futures::stream::select(open_stream(0, true).await, open_stream(1, true).await);
+    let mut plain_streams = futures::stream::select(open_stream(0, false).await, open_stream(1, false).await);
+
+    for (rack, path) in (0..).zip(&fault_paths) {
+        let other_nodes = cluster.metadata.nodes.iter().filter(|node| node.node_id % 2 != rack);
+        let remotes = other_nodes.flat_map(|node| [node.client_address.clone(), node.peer_address.clone()]).collect();
+        let cut = DirectionFaults { cut: true, ..Default::default() };
+        let links = vec![LinkRule { remotes, outbound: cut, inbound: cut }];
+        FaultFile { links, ..Default::default() }.save(path).unwrap();
+    }
+    // The nodes run in this process, and read their fault files at this signal.
+    let reload_faults =
+        || rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1).unwrap();
+    reload_faults();
+    let timeout = Duration::from_secs(60);
+    // On a busy machine, either rack can win.
+    let (winner, is_taking_over) = tokio::time::timeout(timeout, streams.next()).await.unwrap().unwrap();
+    assert_eq!(is_taking_over, Some(true));
+    let first_notice = tokio::time::timeout(timeout, open_stream(winner, true).await.next()).await.unwrap();
+    assert_eq!(first_notice, Some((winner, Some(true))));
+    for (group, _) in cluster.metadata.list_placements() {
+        let append = AppendRequest { group: Some(group), ..create_append("") }.with_idempotency_key("payment");
+        let reply = cluster.nodes[winner].create_client().append(append).await.unwrap().into_inner();
+        assert_eq!(reply.header.unwrap().leader_node_id as usize % 2, winner);
+    }
+
+    end_cut();
+    reload_faults();
+    assert_eq!(tokio::time::timeout(timeout, streams.next()).await.unwrap(), Some((winner, Some(false))));
+    assert!(futures::FutureExt::now_or_never(plain_streams.next()).is_none());
+}

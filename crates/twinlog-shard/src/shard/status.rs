@@ -8,6 +8,11 @@ use twinlog_storage::{LayoutTotals, MetricKind};
 use super::Shard;
 
 impl Shard {
+    /// Returns whether this node's rack takes over all groups. The driver tells the clients of each change.
+    pub fn is_taking_over(&self) -> bool {
+        self.context.failure_monitor.has_won_cut()
+    }
+
     pub(crate) fn get_node_status(&self, replicas: Vec<api::ReplicaStatus>, totals: &LayoutTotals) -> api::NodeStatus {
         let context = &self.context;
         let peers = context.peers.list_statuses(context.now.monotonic).map(|(node_id, peer)| api::PeerStatus {

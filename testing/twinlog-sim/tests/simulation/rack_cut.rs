@@ -1,5 +1,7 @@
 //! The storm of a rack cut, in clusters of different sizes.
 
+mod notices;
+
 use std::time::Duration;
 
 use twinlog_sim::{Fault, SimulationConfig, Statistics, Violation};

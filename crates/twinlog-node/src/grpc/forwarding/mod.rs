@@ -17,6 +17,7 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
+use tokio::sync::watch;
 use twinlog_net::Network;
 use twinlog_proto::v1::{ClusterMetadata, Error};
 
@@ -39,6 +40,8 @@ pub(super) struct Forwarder {
     fence_timeout: Duration,
     max_mesh_node_count: usize,
     spawner: ClientSpawner,
+    /// The time since which this node's rack takes over all groups.
+    takeovers: watch::Receiver<Option<Instant>>,
     /// The grid, and the version of its metadata.
     grid: Mutex<(u64, RelayGrid)>,
     tables: Mutex<Tables>,
@@ -48,6 +51,9 @@ pub(super) struct Forwarder {
 struct Tables {
     /// By group, the last leader that was not the expected one.
     leader_node_ids: HashMap<u32, u32, FixedState>,
+    /// The start of the last takeover by this node's rack, which has cleared `leader_node_ids`. From then on, the expected
+    /// leader is in this rack. That stays so after the cut, because the leaderships return only gradually.
+    last_takeover_time: Option<Instant>,
     stalls: stalls::StallTable,
     links: HashMap<(u32, LinkKind), Arc<Link>, FixedState>,
     /// The keys of the `links` that a call has needed in the current period of [`IDLE_LINK_TIMEOUT`].
@@ -57,10 +63,16 @@ struct Tables {
 }
 
 impl Forwarder {
-    pub fn new(node_id: u32, network: Network, config: &NodeConfig, spawner: ClientSpawner) -> Self {
+    pub fn new(
+        node_id: u32,
+        network: Network,
+        config: &NodeConfig,
+        spawner: ClientSpawner,
+        takeovers: watch::Receiver<Option<Instant>>,
+    ) -> Self {
         let (fence_timeout, max_mesh_node_count) = (config.shard.fence_timeout, config.limits.max_mesh_nodes);
         let (grid, tables) = Default::default();
-        Self { node_id, network, fence_timeout, max_mesh_node_count, spawner, grid, tables }
+        Self { node_id, network, fence_timeout, max_mesh_node_count, spawner, takeovers, grid, tables }
     }
 
     /// Returns whether this node forwards directly to every other.
@@ -92,8 +104,44 @@ impl Forwarder {
     /// Returns the node that probably leads `group`, which must exist in `metadata`.
     pub fn get_leader(&self, metadata: &ClusterMetadata, group: u32) -> u32 {
         let placement = metadata.groups[group as usize];
-        let last_leader = self.lock_tables().leader_node_ids.get(&group).copied();
-        placement.list_node_ids().find(|node_id| Some(*node_id) == last_leader).unwrap_or(placement.primary_node_id)
+        let (last_leader, has_taken_over) = {
+            let tables = self.lock_current_leaders();
+            (tables.leader_node_ids.get(&group).copied(), tables.last_takeover_time.is_some())
+        };
+        let leader = placement.list_node_ids().find(|node_id| Some(*node_id) == last_leader);
+        let find_successor = || if has_taken_over { self.find_own_rack_replica(metadata, group) } else { None };
+        leader.or_else(find_successor).unwrap_or(placement.primary_node_id)
+    }
+
+    /// Forgets the leaders from before a takeover.
+    fn lock_current_leaders(&self) -> MutexGuard<'_, Tables> {
+        let (takeover_time, mut tables) = (*self.takeovers.borrow(), self.lock_tables());
+        if takeover_time > tables.last_takeover_time {
+            tables.last_takeover_time = takeover_time;
+            tables.leader_node_ids.clear();
+        }
+        tables
+    }
+
+    fn find_own_rack_replica(&self, metadata: &ClusterMetadata, group: u32) -> Option<u32> {
+        metadata.list_placed_nodes(group).find(|node_id| !metadata.spans_racks(&[self.node_id, *node_id]))
+    }
+
+    /// Waits until this node's rack takes `group` over from `node_id`, at `min_time` or later. Returns the successor.
+    pub async fn wait_for_takeover(
+        &self,
+        metadata: &ClusterMetadata,
+        group: u32,
+        node_id: u32,
+        min_time: Instant,
+    ) -> u32 {
+        if metadata.spans_racks(&[self.node_id, node_id])
+            && let Some(successor) = self.find_own_rack_replica(metadata, group)
+            && self.takeovers.clone().wait_for(|start_time| *start_time >= Some(min_time)).await.is_ok()
+        {
+            return successor;
+        }
+        std::future::pending().await
     }
 
     /// Removes the `leader_address` of `error` if another node has answered there, since a generated client follows it
@@ -126,7 +174,7 @@ impl Forwarder {
     }
 
     pub fn set_leader(&self, group: u32, node_id: u32) {
-        self.lock_tables().leader_node_ids.insert(group, node_id);
+        self.lock_current_leaders().leader_node_ids.insert(group, node_id);
     }
 
     /// Returns `None` for this node itself, and for one that `metadata` does not list.
@@ -171,16 +219,49 @@ impl Forwarder {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tokio::{io::AsyncReadExt, net::TcpListener};
-    use twinlog_proto::v1::NodeDescriptor;
+    use twinlog_proto::v1::{GroupPlacement, NodeDescriptor};
 
     use super::*;
     use crate::client_threads::ClientThreads;
 
+    /// Returns the forwarder of node 0, and the sender of its takeovers.
+    fn create_forwarder(threads: &ClientThreads) -> (Forwarder, watch::Sender<Option<Instant>>) {
+        let (sender, takeovers) = watch::channel(None);
+        (Forwarder::new(0, Network::default(), &NodeConfig::default(), threads.get_spawner(), takeovers), sender)
+    }
+
+    #[tokio::test]
+    async fn takeover_moves_every_expected_leader_to_this_rack_until_a_call_finds_another() {
+        let threads = ClientThreads::start(0, Duration::ZERO).unwrap();
+        let (forwarder, takeovers) = create_forwarder(&threads);
+        let create_node = |node_id| NodeDescriptor { node_id, rack: format!("{}", node_id % 2), ..Default::default() };
+        let groups = [[1, 2], [2, 3], [2, 1]].map(|[primary_node_id, secondary_node_id]| GroupPlacement {
+            primary_node_id,
+            secondary_node_id,
+            ..Default::default()
+        });
+        let metadata =
+            ClusterMetadata { nodes: (0..4).map(create_node).collect(), groups: groups.into(), ..Default::default() };
+        let list_leaders = || [0, 1, 2].map(|group| forwarder.get_leader(&metadata, group));
+        let poll_takeover = |node_id, time| forwarder.wait_for_takeover(&metadata, 0, node_id, time).now_or_never();
+        forwarder.set_leader(1, 3);
+        let start_time = Instant::now();
+        assert_eq!((list_leaders(), poll_takeover(1, start_time)), ([1, 3, 2], None));
+
+        takeovers.send_replace(Some(start_time));
+        forwarder.set_leader(2, 1);
+        assert_eq!((list_leaders(), poll_takeover(1, start_time)), ([2, 2, 1], Some(2)));
+        assert_eq!([poll_takeover(2, start_time), poll_takeover(1, start_time + Duration::from_millis(1))], [None; 2]);
+        takeovers.send_replace(None);
+        assert_eq!(list_leaders(), [2, 2, 1]);
+    }
+
     #[tokio::test]
     async fn calls_pass_through_relays_only_above_max_mesh_nodes() {
         let threads = ClientThreads::start(0, Duration::ZERO).unwrap();
-        let forwarder = Forwarder::new(0, Network::default(), &NodeConfig::default(), threads.get_spawner());
+        let forwarder = create_forwarder(&threads).0;
         for (node_count, is_mesh) in [(64, true), (65, false)] {
             let nodes = vec![NodeDescriptor::default(); node_count];
             assert_eq!(forwarder.is_mesh(&ClusterMetadata { nodes, ..Default::default() }), is_mesh);
@@ -194,7 +275,7 @@ mod tests {
         let nodes = vec![NodeDescriptor { node_id: 1, client_address, ..Default::default() }];
         let metadata = ClusterMetadata { nodes, ..Default::default() };
         let threads = ClientThreads::start(0, Duration::ZERO).unwrap();
-        let forwarder = Forwarder::new(0, Network::default(), &NodeConfig::default(), threads.get_spawner());
+        let forwarder = create_forwarder(&threads).0;
         let use_link = || Arc::downgrade(&forwarder.get_link(&metadata, 1, LinkKind::Calls).unwrap());
         let link = use_link();
         let (mut socket, _) = listener.accept().await.unwrap();
