@@ -1,7 +1,8 @@
 //! Calls to many nodes, of which only a window is in flight.
 //!
 //! Thousands of simultaneous handshakes and replies fill the caller's link and CPU, so the calls to running nodes time
-//! out. Here a call, and with it its timeout, starts when another has ended.
+//! out. Here a call, and with it its timeout, starts when another has ended. Silence is counted in ticks and not by the
+//! clock, so a caller that pauses, or has too little CPU time, does not take that for the silence of a node.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,6 +10,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout_at};
 
 const WINDOW_CALL_COUNT: usize = 128;
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// If no call ends for this long, those in the window wait for silent nodes, and no longer count.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same while others end, because calls to silent nodes can leave too little of the window to them.
@@ -19,15 +21,22 @@ pub(crate) struct PacedCalls<F> {
     running: FuturesUnordered<F>,
     /// How many of `running` count against [`WINDOW_CALL_COUNT`].
     window_count: usize,
-    window_start_time: Instant,
-    /// When a call last started or ended.
-    activity_time: Instant,
+    window_age: Duration,
+    /// The time since a call last started or ended.
+    silence: Duration,
+    next_tick_time: Instant,
 }
 
 impl<F: Future> PacedCalls<F> {
     pub fn new(calls: impl IntoIterator<Item = F>) -> Self {
-        let (queued, now) = (calls.into_iter().collect(), Instant::now());
-        Self { queued, running: FuturesUnordered::new(), window_count: 0, window_start_time: now, activity_time: now }
+        Self {
+            queued: calls.into_iter().collect(),
+            running: FuturesUnordered::new(),
+            window_count: 0,
+            window_age: Duration::ZERO,
+            silence: Duration::ZERO,
+            next_tick_time: Instant::now() + TICK_INTERVAL,
+        }
     }
 
     pub fn add_calls(&mut self, calls: impl IntoIterator<Item = F>) {
@@ -41,23 +50,19 @@ impl<F: Future> PacedCalls<F> {
                 && let Some(call) = self.queued.pop_front()
             {
                 self.running.push(call);
-                (self.window_count, self.activity_time) = (self.window_count + 1, Instant::now());
+                (self.window_count, self.silence) = (self.window_count + 1, Duration::ZERO);
             }
-            let deadline = match self.queued.is_empty() {
-                true => silence_timeout.map(|timeout| self.activity_time + timeout),
-                false => Some((self.activity_time + STALL_TIMEOUT).min(self.window_start_time + MAX_WINDOW_AGE)),
-            };
-            let result = match deadline {
-                Some(deadline) => timeout_at(deadline, self.running.next()).await,
-                None => Ok(self.running.next().await),
-            };
-            match result {
-                Ok(output) => {
-                    (self.window_count, self.activity_time) = (self.window_count.saturating_sub(1), Instant::now());
-                    return output;
-                }
-                Err(_) if self.queued.is_empty() => return None,
-                Err(_) => (self.window_count, self.window_start_time) = (0, Instant::now()),
+            if let Ok(output) = timeout_at(self.next_tick_time, self.running.next()).await {
+                (self.window_count, self.silence) = (self.window_count.saturating_sub(1), Duration::ZERO);
+                return output;
+            }
+            self.next_tick_time = Instant::now() + TICK_INTERVAL;
+            (self.silence, self.window_age) = (self.silence + TICK_INTERVAL, self.window_age + TICK_INTERVAL);
+            if self.silence >= STALL_TIMEOUT || self.window_age >= MAX_WINDOW_AGE {
+                (self.window_count, self.window_age) = (0, Duration::ZERO);
+            }
+            if self.queued.is_empty() && silence_timeout.is_some_and(|timeout| self.silence >= timeout) {
+                return None;
             }
         }
     }
@@ -103,6 +108,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn window_bounds_the_calls_in_flight() {
         assert_eq!(run_calls(|_| false).await, (WINDOW_CALL_COUNT, 160));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_of_the_caller_is_no_silence_of_a_node() {
+        // The handshake and the call each need the caller to run.
+        let call = async {
+            for _ in 0..2 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let (mut calls, pause) = (PacedCalls::new([call]), tokio::time::advance(Duration::from_secs(5)));
+        assert_eq!(tokio::join!(biased; calls.receive_result(Some(Duration::from_millis(400))), pause).0, Some(()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 //! Connections are cheap, so their number doubles until a source answers. A download of the metadata is not: thousands
 //! of them share the caller's link, and none ends in time. So a further one starts only when the others have stalled.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +15,10 @@ use crate::Error;
 
 /// Further sources are tried whenever no data has arrived for this long.
 const STAGGER_DELAY: Duration = Duration::from_millis(100);
+/// The resolution of the timers.
+const MIN_STAGGER_DELAY: Duration = Duration::from_millis(1);
+/// Each further download needs this many times as long without data as the last.
+const STALL_GROWTH_FACTOR: u32 = 3;
 /// After this long a second download starts although data arrives, because the first source may have a slow link.
 const SLOW_SOURCE_DELAY: Duration = Duration::from_secs(1);
 /// The race lasts beyond its timeout until no data has arrived for this long.
@@ -22,22 +27,22 @@ const DOWNLOAD_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// What the requests of one race share.
 pub struct SourceRace {
     download_permits: Semaphore,
+    /// Set once the first download has stalled, perhaps because its source is silent.
+    has_stalled: AtomicBool,
     /// When data of a download last arrived.
     progress_time: Arc<Mutex<Option<Instant>>>,
 }
 
 impl SourceRace {
     pub fn new() -> Self {
-        Self { download_permits: Semaphore::new(1), progress_time: Arc::default() }
+        Self { download_permits: Semaphore::new(1), has_stalled: AtomicBool::new(false), progress_time: Arc::default() }
     }
 
-    /// Waits for the turn to download. Only a source that has completed `ping` waits in the queue, because each silent
-    /// one would hold the turn for [`STAGGER_DELAY`].
+    /// Waits for the turn to download. After a stall, only a source that has completed `ping` gets one.
     pub async fn acquire_turn(&self, ping: impl Future) -> SemaphorePermit<'_> {
-        if let Ok(permit) = self.download_permits.try_acquire() {
-            return permit;
+        if self.has_stalled.load(Relaxed) {
+            ping.await;
         }
-        ping.await;
         self.download_permits.acquire().await.expect("the semaphore is never closed")
     }
 
@@ -59,10 +64,13 @@ impl SourceRace {
         timeout: Duration,
     ) -> Result<T, Vec<String>> {
         // Among silent sources, every request starts within half of `timeout`.
-        let stagger_delay = STAGGER_DELAY.min(timeout / 2 / (requests.len().max(1).ilog2() + 1));
+        let stagger_delay = STAGGER_DELAY.min(timeout / 2 / (requests.len().max(1).ilog2() + 1)).max(MIN_STAGGER_DELAY);
         let (start_time, mut remaining, mut failures) = (Instant::now(), requests.into_iter(), Vec::new());
         let mut started = FuturesUnordered::from_iter(remaining.next());
         let (mut check_time, mut slow_source_time) = (start_time + stagger_delay, Some(start_time + SLOW_SOURCE_DELAY));
+        let (mut stall_count, mut next_stall_count) = (0, 1);
+        // Counted in checks and not by the clock, so that a pause of this process ends no race.
+        let mut waited_duration = Duration::ZERO;
         loop {
             match timeout_at(check_time, started.next()).await {
                 Ok(Some(Ok(output))) => return Ok(output),
@@ -72,20 +80,27 @@ impl SourceRace {
                     continue;
                 }
                 Ok(None) => return Err(failures),
-                Err(_) => check_time = Instant::now() + stagger_delay,
+                Err(_) => {
+                    (check_time, waited_duration) = (Instant::now() + stagger_delay, waited_duration + stagger_delay)
+                }
             }
-            if start_time.elapsed() >= timeout && !self.has_progress_within(DOWNLOAD_SILENCE_TIMEOUT) {
+            if waited_duration >= timeout && !self.has_progress_within(DOWNLOAD_SILENCE_TIMEOUT) {
                 failures.push(format!("no answer within {timeout:?}"));
                 return Err(failures);
             }
-            if self.has_progress_within(STAGGER_DELAY) && slow_source_time.take_if(|time| *time < check_time).is_none()
-            {
+            let is_slow = slow_source_time.take_if(|time| *time < check_time).is_some();
+            if self.has_progress_within(STAGGER_DELAY) && !is_slow {
                 continue;
             }
+            self.has_stalled.store(true, Relaxed);
             if self.download_permits.available_permits() == 0 {
-                self.download_permits.add_permits(1);
+                stall_count += 1;
+                if is_slow || stall_count >= next_stall_count {
+                    next_stall_count *= STALL_GROWTH_FACTOR;
+                    self.download_permits.add_permits(1);
+                }
             }
-            // Otherwise a waiting source has taken the permit.
+            // No source that answers waits for the permit.
             if self.download_permits.available_permits() > 0 {
                 let start_count = started.len();
                 started.extend(remaining.by_ref().take(start_count));
@@ -96,7 +111,7 @@ impl SourceRace {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU32;
 
     use futures::FutureExt;
     use tokio::time::sleep;
@@ -143,6 +158,18 @@ mod tests {
     async fn sources_behind_a_silent_rack_share_one_download() {
         let result = run_race(&[[None; 1000], [Some(30); 1000]].concat()).await;
         assert!(matches!(result, (Some(1000..), 1, ..1200)), "{result:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sources_that_answer_only_pings_get_few_requests() {
+        let (race, request_count) = (&SourceRace::new(), &AtomicU32::new(0));
+        let create_request = |_| async move {
+            let _turn = race.acquire_turn(async {}).await;
+            request_count.fetch_add(1, Relaxed);
+            std::future::pending::<Result<(), Error>>().await
+        };
+        assert!(race.run_requests((0..2000).map(create_request).collect(), TIMEOUT * 4).await.is_err());
+        assert_eq!(request_count.load(Relaxed), 5);
     }
 
     #[tokio::test(start_paused = true)]
