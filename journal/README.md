@@ -125,6 +125,7 @@ One file for each design decision, with the options that were tried and their fi
 
 - [Where the time goes at full size, in 0.6.0](cluster/full-size-0.6.md)
 - [Runs on separate machines](cluster/separate-machines.md)
+- [All leaders in one rack](cluster/leader-rack.md)
 - [Logging and checking replicas in production](cluster/event-log.md)
 - [Nodes and copies that only seem to work](cluster/failed-nodes.md)
 - [Formats that can change on a live cluster](cluster/format-versions.md)
@@ -169,6 +170,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Review of the tests that changed for 0.6.0](checks/review-of-changed-tests-0.6.md)
 - [Review of the proofs for the open bugs of 0.6.0](checks/review-of-proofs-0.6.md)
 - [The deterministic simulation](checks/simulation.md)
+- [A benchmark of large clusters in the simulator](checks/simulated-benchmark.md)
 - [Measuring and checking transfers](checks/transfer-benchmark.md)
 - [The final check of 0.6.0](checks/final-check-0.6.md)
 - [The tests that had been loosened before 0.6.0](checks/restored-tests.md)

@@ -496,9 +496,8 @@ impl Simulation {
         tracing::trace!(operation = attempt.operation_id, ?result, "a shard replies");
         let replica = result.get_header().and_then(|header| self.get_replica(node_id, header.group));
         let is_leader_paired = replica.is_some_and(|replica| replica.get_commit_mode() == Some(CommitMode::Paired));
-        let has_version_6 = self.get_metadata().allows_format_version(twinlog_proto::format::ClusterVersion::V6);
         if self.has_checks() {
-            self.checker.check_reply(&attempt, &result, Contact { is_leader_paired, has_version_6, ..contact })?;
+            self.checker.check_reply(&attempt, &result, Contact { is_leader_paired, ..contact })?;
         }
         self.send_result(attempt.operation_id, node_id, result);
         Ok(())

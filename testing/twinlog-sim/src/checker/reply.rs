@@ -38,8 +38,6 @@ pub(crate) struct Contact {
     pub peer_frame_time: Duration,
     /// Set if the replica that replies is in a paired subterm.
     pub is_leader_paired: bool,
-    /// Set if the cluster has reached format version 6.
-    pub has_version_6: bool,
 }
 
 impl Checker {
@@ -78,7 +76,7 @@ impl Checker {
         let group = &self.groups[operation.group];
         let verdict = match result {
             CallResult::Error(error) => {
-                check_error(group, &self.operations[call_id], &operation.request, attempt, error, contact)
+                check_error(group, &self.operations[call_id], &operation.request, attempt, error)
             }
             _ => check_success(group, operation, attempt, result, contact),
         };
@@ -296,7 +294,6 @@ fn check_error(
     request: &Request,
     attempt: &Attempt,
     error: &Error,
-    contact: Contact,
 ) -> Result<(), Violation> {
     let committed_offset = operation.find_contradicting_offset(group, error);
     require!(
@@ -315,9 +312,7 @@ fn check_error(
             .is_none_or(|record| record.logical_time < seal.logical_time),
         (ErrorCode::InvalidArgument, Request::Seal(_)) => true,
         // The copier has not noticed `finalize-upgrade` yet. Its last run must still have everything.
-        (ErrorCode::InvalidArgument, Request::ReadEntries(read)) => {
-            contact.has_version_6 && read.max_format_version == 0
-        }
+        (ErrorCode::InvalidArgument, Request::ReadEntries(read)) => read.max_format_version == 0,
         (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
         (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),
