@@ -70,6 +70,6 @@ The tests are in `testing/twinlog-sim/tests/simulation/rebuild.rs`.
 | A forced recovery and its repair | The time until the new peer is a rebuild too. A replaced peer that returns recovers every paid debit from two holders. If a holder is lost as well, the repair can be incomplete, since trims have gone on. |
 | Backup and restore | Both histories of a lost survivor restore exactly. |
 | Retention | It follows the cursors. |
-| A full disk | A full holder is replaced, which is not tested in a rebuild. A learner without space now gains from the trims. |
+| A full disk | A full holder is replaced. A learner without space now gains from the trims. |
 | Access lists, a wrong clock | Neither enters the decision. The pace uses the monotonic clock. |
 | The rolling upgrade | No format changes. A holder of 0.6.0 retains such a tail too, and a node of 0.6.0 sweeps without the pace. Not tested. |

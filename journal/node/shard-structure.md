@@ -14,3 +14,12 @@ the node ignored `open_links` until its address check had ended, and had relied 
 
 The encoder of version 1 commands stays. Compaction and inline index rows rewrite a stored command in its own version, on which the
 meaning of its timestamp depends.
+
+## The ledger's components
+
+`LedgerLeader` was a bag of fields that 27 methods of `Group` changed, and `NodeChannels` had 13 public fields. Now the first has its logic and sees only a `LeaderLog`, and the second has `RepairCursors` inside.
+
+- **The group lends its log by taking the ledger out of itself.** A trait or split borrows were the alternatives, but an append steps the replica, which needs the whole group.
+  So a step-down during a step cannot end the ledger. Each method that logs returns `Option`, and `step_ledger` ends the state in one place, where three callers did.
+- **The marks of a repair and its cursor stay methods of `Group`.** They also run in a group without a ledger.
+- **The transfer branches of `decide_append` stay there.** They share its lookup with the idempotency key, and use the ledger through three checks.

@@ -1,5 +1,7 @@
 //! The event counters of a shard.
 
+use twinlog_state_machine::TransactionCounts;
+
 macro_rules! define_counters {
     ($($(#[$attribute:meta])* $name:ident,)*) => {
         /// Counts since the start of the process.
@@ -71,4 +73,14 @@ define_counters! {
     /// Tails of other nodes whose committed entries this node has dropped for lack of space.
     tail_trims,
     tail_backfill_bytes,
+}
+
+impl Counters {
+    pub fn add_transaction_counts(&mut self, counts: TransactionCounts) {
+        self.sent_credits += counts.sent_credits;
+        self.applied_credits += counts.applied_credits;
+        self.credit_rejections += counts.rejected_credits;
+        self.opened_holds += counts.opened_holds;
+        self.expired_holds += counts.expired_holds;
+    }
 }

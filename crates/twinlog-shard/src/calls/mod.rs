@@ -12,8 +12,7 @@ use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_storage::{ReadId, StorageError};
 
-pub(crate) use self::credit_waits::CreditWait;
-use self::credit_waits::CreditWaits;
+pub(crate) use self::credit_waits::{CreditWait, CreditWaits};
 pub(crate) use self::disk_reads::{AppendReads, DiskRead, KeyLookupResult, WaitingAppend};
 pub(crate) use self::queues::{Expiry, LongPoll, PendingReply, RequestQueues, UnconfirmedRead};
 pub(crate) use self::replication_state::{EntryLocation, ReplicationState};

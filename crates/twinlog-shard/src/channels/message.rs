@@ -20,6 +20,9 @@ pub(crate) struct AttemptTag {
     pub destination_group: GroupId,
 }
 
+/// The receiver of the reply to a delivery or a probe.
+pub(crate) type ReplyAddress = (NodeId, AttemptTag);
+
 impl AttemptTag {
     fn start_item(self, kind: u8, output: &mut Vec<u8>) {
         output.push(kind);

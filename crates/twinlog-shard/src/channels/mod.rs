@@ -1,26 +1,31 @@
 //! What the groups of a node share for transfers: the routing of credits, the timers and the memory of the outboxes.
 
 pub(crate) mod message;
+mod repair_cursors;
 mod router;
 mod sweep;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId, ReadRound, Term};
-use twinlog_proto::v1::{ClusterMetadata, ReconcileReply, RecoveryMark};
+use rand::Rng;
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
+use twinlog_proto::v1::{self as api, ClusterMetadata, RecoveryMark};
 use twinlog_state_machine::DeliveryKind;
-use twinlog_storage::{Lookup, ReadId};
+use twinlog_storage::{ReadId, Storage};
 
-use self::message::AttemptTag;
+use self::message::{DeliveryReply, ReplyAddress};
+use self::repair_cursors::RepairCursors;
+pub(crate) use self::repair_cursors::{CursorRelease, CursorSearch, ExposedRecord, Leadership};
 pub(crate) use self::router::{ChannelRouter, DeliveryTask};
-use self::sweep::Sweep;
+use crate::counters::Counters;
 
 /// An idle node runs the timers of its groups together, at most this late.
 const TIMER_SLACK: Duration = Duration::from_millis(50);
-/// A cache miss only costs the repair a new plan.
-const MAX_CORRECTION_REPLY_COUNT: usize = 1024;
+/// The period in which a node sums the outboxes of its followers, looks for groups with transfers, and checks their repair cursors.
+const GROUP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The outboxes of a node's leaders may take this fraction of storage's memory budget, and so may those of its followers.
+const NODE_OUTBOX_DIVISOR: u64 = 16;
 
 /// Identifies one leadership of a group, so that what an earlier one has scheduled is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,79 +34,24 @@ pub(crate) struct LedgerHandle {
     number: u32,
 }
 
-/// What one leadership knows about its repair cursor (X20).
-pub(crate) struct TrimHold {
-    pub term: Term,
-    /// The last time at which a record may have relied on the cursor.
-    pub used_at: MonotonicTime,
-    /// The log ended at `sampled_offset` then. A later sweep can move the cursor up to there.
-    pub sampled_at: MonotonicTime,
-    pub sampled_offset: u64,
-    /// The search that waits for a read.
-    pub search: Option<(ReadId, CursorSearch)>,
-}
-
-/// A binary search for the first record whose logical time is not below `safe_time`. No index has logical times.
-pub(crate) struct CursorSearch {
-    /// All earlier records are below `safe_time`.
-    pub offsets: Range<u64>,
-    pub safe_time: u64,
-}
-
-impl CursorSearch {
-    /// Returns the record to read next.
-    pub fn get_next_offset(&self) -> u64 {
-        self.offsets.start.midpoint(self.offsets.end)
-    }
-
-    /// Applies the `logical_time` of that record, which is `None` if it is unreadable.
-    pub fn narrow_offsets(&mut self, logical_time: Option<u64>) {
-        if logical_time.is_some_and(|logical_time| logical_time < self.safe_time) {
-            self.offsets.start = self.get_next_offset() + 1;
-        } else {
-            self.offsets.end = self.get_next_offset();
-        }
-    }
-}
-
-/// The first record of a solo leader that its peer may lack.
-pub(crate) struct ExposedRecord {
-    pub term: Term,
-    /// The last entry with two copies.
-    pub previous_index: LogIndex,
-    pub logical_time: Lookup<u64>,
-}
-
 #[derive(Default)]
 pub(crate) struct NodeChannels {
-    pub router: ChannelRouter,
+    router: ChannelRouter,
     handle_count: u32,
     timers: BTreeSet<(MonotonicTime, LedgerHandle)>,
     lookups: BTreeMap<ReadId, GroupId>,
     /// The memory of the outboxes of the groups that the node leads.
-    pub outbox_bytes: usize,
-    /// The share of their memory that the other outboxes took at the last count.
+    outbox_bytes: usize,
+    /// The share of their memory that the other outboxes took at the last check of the groups.
     pub follower_outbox_percent: u32,
-    pub next_outbox_count_at: MonotonicTime,
-    /// Set once a replica had a record of a transfer at such a count.
-    pub has_transfers: bool,
+    next_group_check_at: MonotonicTime,
+    /// Set once a replica had a record of a transfer at such a check.
+    has_transfers: bool,
     /// The marks that the leaders of new generations have yet to log.
-    pub unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
-    /// The sum of the `generations` in the node's metadata.
-    pub generation_sum: u64,
-    /// When the node last learned of a forced recovery, or else 0.
-    pub recovery_seen_at: MonotonicTime,
-    /// Whether a group is placed in both racks, so that it could outlast the loss of a pair within one rack.
-    pub has_group_in_both_racks: bool,
-    pub sweep: Sweep,
-    /// One for each leader with a repair cursor.
-    pub trim_holds: BTreeMap<GroupId, TrimHold>,
-    /// One for each leader whose peer lacks the space to catch up.
-    pub exposed_records: BTreeMap<GroupId, ExposedRecord>,
-    /// The probes of other sweeps that wait for a proof of leadership.
-    pub pending_probes: Vec<((NodeId, AttemptTag), ReadRound)>,
-    /// By leadership and fingerprint, so that a resent correction does not conflict with its uncommitted first attempt.
-    correction_replies: VecDeque<((LedgerHandle, u128), LogIndex, ReconcileReply)>,
+    unlogged_marks: BTreeMap<GroupId, RecoveryMark>,
+    generation_sum: u64,
+    has_group_in_both_racks: bool,
+    repair_cursors: RepairCursors,
 }
 
 impl NodeChannels {
@@ -112,22 +62,141 @@ impl NodeChannels {
             placements.any(|placement| metadata.spans_racks(&[placement.primary_node_id, placement.secondary_node_id]));
     }
 
-    /// Queues the probes that the sweep is due, and returns their number.
-    pub fn schedule_probes(&mut self, now: MonotonicTime, metadata: &ClusterMetadata) -> u64 {
-        let mut probe_count = 0;
-        while let Some(group_id) = self.sweep.take_due_probe(now) {
-            probe_count += 1;
-            // No leadership owns a probe.
-            let source = LedgerHandle { group_id, number: 0 };
-            self.router
-                .add_task(metadata, DeliveryTask { source, destination_group: group_id, kind: DeliveryKind::Probe });
-        }
-        probe_count
+    /// Returns the sum of the `generations` in the node's metadata.
+    pub fn get_generation_sum(&self) -> u64 {
+        self.generation_sum
     }
 
-    pub fn create_handle(&mut self, group_id: GroupId) -> LedgerHandle {
+    /// Fails if the node's metadata lacks a forced recovery that a generation fence counts (X11).
+    pub fn check_generation_sum(&self, min_generation_sum: u64) -> Result<(), api::Error> {
+        let sum = self.generation_sum;
+        if sum < min_generation_sum {
+            let message =
+                format!("the leader's metadata has generation_sum {sum}, expected at least {min_generation_sum}");
+            return Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message));
+        }
+        Ok(())
+    }
+
+    /// Returns whether a group is placed in both racks, so that it could outlast the loss of a pair within one rack.
+    pub fn has_group_in_both_racks(&self) -> bool {
+        self.has_group_in_both_racks
+    }
+
+    pub fn get_repair_cursors(&self) -> &RepairCursors {
+        &self.repair_cursors
+    }
+
+    pub fn get_repair_cursors_mut(&mut self) -> &mut RepairCursors {
+        &mut self.repair_cursors
+    }
+
+    pub fn create_handle(&mut self, group_id: GroupId, random: &mut impl Rng) -> LedgerHandle {
+        self.router.initialize_attempt_numbers(|| random.random_range(1..1 << 34));
         self.handle_count = self.handle_count.wrapping_add(1);
         LedgerHandle { group_id, number: self.handle_count }
+    }
+
+    /// Queues `task` for the probable leader of its destination.
+    pub fn queue_delivery(&mut self, metadata: &ClusterMetadata, task: DeliveryTask) {
+        self.router.add_task(metadata, task);
+    }
+
+    /// Queues `task` behind the backoff of its destination.
+    pub fn retry_delivery(&mut self, task: DeliveryTask) {
+        self.router.add_failed_task(task);
+    }
+
+    /// Queues the `task` of a channel that cannot continue now.
+    pub fn delay_delivery(&mut self, now: MonotonicTime, task: DeliveryTask) {
+        self.router.add_delayed_task(now, task);
+    }
+
+    pub fn send_reply(&mut self, (node_id, tag): ReplyAddress, reply: &DeliveryReply) {
+        self.router.send_reply(node_id, tag, reply);
+    }
+
+    pub fn reject_delivery(&mut self, counters: &mut Counters, address: ReplyAddress, leader_hint: Option<NodeId>) {
+        counters.rejected_deliveries += 1;
+        self.send_reply(address, &DeliveryReply::Rejection { leader_hint });
+    }
+
+    pub fn record_message(&mut self, now: MonotonicTime, sender: NodeId) {
+        self.router.record_message(now, sender);
+    }
+
+    /// Returns the task of an acknowledged attempt, unless that has timed out.
+    pub fn handle_reply(
+        &mut self,
+        now: MonotonicTime,
+        metadata: &ClusterMetadata,
+        address: ReplyAddress,
+        reply: &DeliveryReply,
+    ) -> Option<DeliveryTask> {
+        let task = self.router.handle_reply(now, metadata, address, reply)?;
+        if let DeliveryReply::ProbePassed { safe_time } = reply {
+            self.repair_cursors.record_passed_probe(now, task.destination_group, *safe_time);
+        }
+        Some(task)
+    }
+
+    /// Queues the probes that the sweep is due and the tasks whose delay is over, and ends the attempts that have timed out.
+    pub fn handle_timers(&mut self, now: MonotonicTime, metadata: &ClusterMetadata, counters: &mut Counters) {
+        while let Some(group_id) = self.repair_cursors.take_due_probe(now) {
+            // No leadership owns a probe.
+            let source = LedgerHandle { group_id, number: 0 };
+            self.queue_delivery(
+                metadata,
+                DeliveryTask { source, destination_group: group_id, kind: DeliveryKind::Probe },
+            );
+            counters.sweep_probes += 1;
+        }
+        self.router.handle_timers(now, metadata);
+    }
+
+    /// See [`ChannelRouter::take_due_items`].
+    pub fn take_due_items(
+        &mut self,
+        times: (MonotonicTime, Duration),
+        metadata: &ClusterMetadata,
+        encode_delivery: impl FnMut(&ChannelRouter, DeliveryTask, &mut Vec<u8>) -> Option<usize>,
+    ) -> Option<(NodeId, Vec<u8>)> {
+        self.router.take_due_items(times, metadata, encode_delivery)
+    }
+
+    /// Returns the most memory of the outboxes of a node's leaders, and of those of its followers (X9).
+    pub fn get_max_outbox_bytes(storage: &Storage) -> usize {
+        (storage.get_memory_budget_bytes() / NODE_OUTBOX_DIVISOR) as usize
+    }
+
+    pub fn get_outbox_bytes(&self) -> usize {
+        self.outbox_bytes
+    }
+
+    /// Follows a change of the outbox of one leader.
+    pub fn charge_outbox(&mut self, previous_bytes: usize, byte_count: usize) {
+        self.outbox_bytes = self.outbox_bytes + byte_count - previous_bytes;
+    }
+
+    /// Returns true once per [`GROUP_CHECK_INTERVAL`]. The caller then reports to [`Self::record_group_check`].
+    pub fn poll_group_check(&mut self, now: MonotonicTime) -> bool {
+        let is_due = now >= self.next_group_check_at;
+        if is_due {
+            self.next_group_check_at = now + GROUP_CHECK_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Updates the share that this node reports to its peers, whose leaders then reject transfers (X9).
+    pub fn record_group_check(&mut self, storage: &Storage, follower_outbox_bytes: usize, has_transfers: bool) {
+        let memory_percent = (100 * follower_outbox_bytes / Self::get_max_outbox_bytes(storage).max(1)) as u32;
+        self.follower_outbox_percent = memory_percent.max(100 * u32::from(storage.lacks_space_for_outboxes()));
+        self.has_transfers |= has_transfers;
+    }
+
+    /// Returns whether a replica of the node has had a record of a transfer.
+    pub fn has_transfers(&self) -> bool {
+        self.has_transfers
     }
 
     pub fn start_timer(&mut self, due_at: MonotonicTime, handle: LedgerHandle) {
@@ -148,15 +217,23 @@ impl NodeChannels {
         self.lookups.remove(&read_id)
     }
 
-    /// Returns the reply to the correction of `key` if its entry is after `commit_index`.
-    pub fn find_correction_reply(&self, key: (LedgerHandle, u128), commit_index: LogIndex) -> Option<ReconcileReply> {
-        let (_, index, reply) = self.correction_replies.iter().find(|(other_key, ..)| *other_key == key)?;
-        (*index > commit_index).then_some(*reply)
+    /// Keeps `mark` until [`Self::remove_unlogged_mark`], unless an earlier leader of its generation has left one.
+    pub fn add_unlogged_mark(&mut self, group_id: GroupId, mark: RecoveryMark) {
+        if self.find_unlogged_mark(group_id).is_none_or(|earlier| earlier.generation != mark.generation) {
+            self.unlogged_marks.insert(group_id, mark);
+        }
     }
 
-    pub fn add_correction_reply(&mut self, key: (LedgerHandle, u128), index: LogIndex, reply: ReconcileReply) {
-        self.correction_replies.truncate(MAX_CORRECTION_REPLY_COUNT - 1);
-        self.correction_replies.push_front((key, index, reply));
+    pub fn has_unlogged_marks(&self) -> bool {
+        !self.unlogged_marks.is_empty()
+    }
+
+    pub fn find_unlogged_mark(&self, group_id: GroupId) -> Option<RecoveryMark> {
+        self.unlogged_marks.get(&group_id).copied()
+    }
+
+    pub fn remove_unlogged_mark(&mut self, group_id: GroupId) {
+        self.unlogged_marks.remove(&group_id);
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {

@@ -3,7 +3,7 @@
 //! [`ReplicationState`] says what a reply may promise about the copies of a write. Every other use of those copies asks
 //! [`LogSafety`], which differs from it in a rebuild, and knows the racks.
 
-use twinlog_consensus::{LogIndex, ReplicaId};
+use twinlog_consensus::LogIndex;
 
 use super::Group;
 use crate::calls::{EntryLocation, ReplicationState};
@@ -86,20 +86,16 @@ impl Group {
 
     /// Returns whether the loss of one rack would take both replicas, and leave another group.
     pub(super) fn is_pair_in_one_rack(&self, context: &ShardContext) -> bool {
-        context.channels.has_group_in_both_racks
-            && self.replica.get_peer().is_some_and(|peer| !is_in_other_rack(context, peer))
+        context.channels.has_group_in_both_racks()
+            && self.replica.get_peer().is_some_and(|peer| !context.is_in_other_rack(peer))
     }
 
     /// Returns whether the tail is in this node's rack, although the peer or another group is in the other.
     pub(super) fn has_local_tail(&self, context: &ShardContext) -> bool {
         self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
-            && (context.channels.has_group_in_both_racks
-                || self.replica.get_peer().is_some_and(|peer| is_in_other_rack(context, peer)))
+            && (context.channels.has_group_in_both_racks()
+                || self.replica.get_peer().is_some_and(|peer| context.is_in_other_rack(peer)))
     }
-}
-
-fn is_in_other_rack(context: &ShardContext, replica_id: ReplicaId) -> bool {
-    context.metadata.spans_racks(&[context.get_node_id().0, replica_id.node_id.0])
 }
 
 #[cfg(test)]

@@ -1,49 +1,51 @@
 //! Carries credits and their acknowledgements between the groups of this node and those of all others.
 
-use std::mem;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
-use twinlog_consensus::{MonotonicTime, NodeId};
+use twinlog_consensus::MonotonicTime;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api};
 
 use super::Shard;
 use super::prefetch::PREFETCH_BATCH_SIZE;
-use crate::channels::message::{AttemptTag, ChannelMessage, DeliveryReply};
+use crate::channels::message::{ChannelMessage, DeliveryReply, ReplyAddress};
 use crate::context::ShardContext;
 use crate::group::table::GroupTable;
 use crate::interface::Output;
 
-/// The period in which a node sums the outboxes of its followers, looks for groups with transfers, and checks their repair cursors.
-const OUTBOX_COUNT_INTERVAL: Duration = Duration::from_millis(250);
-
 /// The hint keeps the credits of the sender on their way to the leader.
-fn reject_probe(groups: &GroupTable, context: &mut ShardContext, (node_id, tag): (NodeId, AttemptTag)) {
-    let leader = groups.get(tag.destination_group).and_then(|group| group.replica.get_leader());
+fn reject_probe(groups: &GroupTable, context: &mut ShardContext, address: ReplyAddress) {
+    let leader = groups.get(address.1.destination_group).and_then(|group| group.replica.get_leader());
     let leader_hint = leader.map(|leader| leader.node_id);
-    context.channels.router.send_reply(node_id, tag, &DeliveryReply::Rejection { leader_hint });
+    context.channels.send_reply(address, &DeliveryReply::Rejection { leader_hint });
 }
 
 impl Shard {
     /// Returns whether a replica of the node has had a record of a transfer. The driver then sets that flag of the metadata.
     pub fn has_transfers(&self) -> bool {
-        self.context.channels.has_transfers
+        self.context.channels.has_transfers()
     }
 
-    /// Updates the share that this node reports to its peers, whose leaders then reject transfers (X9).
-    fn count_follower_outboxes(&mut self) {
-        let (context, mut byte_count) = (&mut self.context, 0);
-        context.channels.next_outbox_count_at = context.now.monotonic + OUTBOX_COUNT_INTERVAL;
+    /// Sums the outboxes of the followers, looks for groups with transfers, and checks the repair cursors.
+    fn check_groups(&mut self) {
+        let (context, mut tail_backlogs) = (&mut self.context, Vec::new());
+        let (mut follower_outbox_bytes, mut has_transfers) = (0, false);
         self.groups.for_each_group(|group| {
+            group.update_exposed_record(context);
+            self.maintenance.urgent_group_ids.extend(group.release_trim_hold(context).then_some(group.id));
+            tail_backlogs.extend(group.find_tail_backlog(context));
+            let state = context.get_log(group.id).get_state();
+            has_transfers |= state.has_ledger();
             if !group.replica.is_leader() {
-                byte_count += context.get_log(group.id).get_state().get_ledger().get_outbox_bytes();
+                follower_outbox_bytes += state.get_ledger().get_outbox_bytes();
             }
         });
-        let memory_percent = (100 * byte_count / context.get_max_outbox_bytes().max(1)) as u32;
-        context.channels.follower_outbox_percent =
-            memory_percent.max(100 * u32::from(context.storage.lacks_space_for_outboxes()));
+        context.channels.record_group_check(&context.storage, follower_outbox_bytes, has_transfers);
+        if has_transfers && context.holder_candidates.require_other_rack() {
+            context.peers.invalidate_needed_nodes();
+        }
+        context.storage.delay_compaction(&tail_backlogs);
     }
 
     pub(super) fn handle_channel_message(&mut self, bytes: &Bytes) -> Result<(), api::Error> {
@@ -61,7 +63,7 @@ impl Shard {
         });
         replies.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_delivery_replies(batch));
         let context = &mut self.context;
-        context.channels.router.record_message(context.now.monotonic, sender);
+        context.channels.record_message(context.now.monotonic, sender);
         for (tag, reply) in &mut replies {
             if matches!(reply, DeliveryReply::Acknowledgement(_))
                 && self.groups.get(tag.source_group).is_some_and(|group| group.has_outdated_generations(context))
@@ -74,28 +76,26 @@ impl Shard {
             {
                 group.hold_acknowledged_debits(context, acknowledgement);
             }
-            let task =
-                context.channels.router.handle_reply(context.now.monotonic, &context.metadata, (sender, *tag), reply);
+            let task = context.channels.handle_reply(context.now.monotonic, &context.metadata, (sender, *tag), reply);
             if let DeliveryReply::Acknowledgement(acknowledgement) = reply
                 && let Some(group) = self.groups.get_mut(tag.source_group)
             {
                 group.handle_acknowledgement(context, tag.destination_group, task, acknowledgement);
-            } else if let (Some(_), DeliveryReply::ProbePassed { safe_time }) = (task, reply) {
-                context.channels.sweep.record_passed_probe(context.now.monotonic, tag.destination_group, *safe_time);
             }
         }
         for tag in probes {
             match self.groups.get_mut(tag.destination_group).and_then(|group| group.start_probe(context)) {
-                Some(round) => context.channels.pending_probes.push(((sender, tag), round)),
+                Some(round) => context.channels.get_repair_cursors_mut().add_pending_probe((sender, tag), round),
                 None => reject_probe(&self.groups, context, (sender, tag)),
             }
         }
         deliveries.chunks(PREFETCH_BATCH_SIZE).for_each(|batch| self.prefetch_for_deliveries(batch));
+        let context = &mut self.context;
         for (tag, delivery) in deliveries {
             let group = self.groups.get_mut(tag.destination_group);
-            match group.filter(|group| !group.has_outdated_generations(&self.context)) {
-                Some(group) => group.accept_delivery(&mut self.context, (sender, tag), delivery),
-                None => self.context.reject_delivery((sender, tag), None),
+            match group.filter(|group| !group.has_outdated_generations(context)) {
+                Some(group) => group.accept_delivery(context, (sender, tag), delivery),
+                None => context.channels.reject_delivery(&mut context.counters, (sender, tag), None),
             }
         }
         Ok(())
@@ -104,12 +104,12 @@ impl Shard {
     /// Answers the probes whose proof of leadership has ended (X20).
     fn answer_probes(&mut self) {
         let context = &mut self.context;
-        for (address @ (node_id, tag), round) in mem::take(&mut context.channels.pending_probes) {
+        for (address @ (_, tag), round) in context.channels.get_repair_cursors_mut().take_pending_probes() {
             let group = self.groups.get(tag.destination_group);
             match group.map_or(Poll::Ready(None), |group| group.poll_probe(context, round)) {
-                Poll::Pending => context.channels.pending_probes.push((address, round)),
+                Poll::Pending => context.channels.get_repair_cursors_mut().add_pending_probe(address, round),
                 Poll::Ready(Some(safe_time)) => {
-                    context.channels.router.send_reply(node_id, tag, &DeliveryReply::ProbePassed { safe_time })
+                    context.channels.send_reply(address, &DeliveryReply::ProbePassed { safe_time })
                 }
                 Poll::Ready(None) => reject_probe(&self.groups, context, address),
             }
@@ -117,26 +117,12 @@ impl Shard {
     }
 
     pub(super) fn handle_channel_timers(&mut self) {
-        if self.context.now.monotonic >= self.context.channels.next_outbox_count_at {
-            self.count_follower_outboxes();
-            let (context, mut tail_backlogs) = (&mut self.context, Vec::new());
-            self.groups.for_each_group(|group| {
-                group.update_exposed_record(context);
-                self.maintenance.urgent_group_ids.extend(group.release_trim_hold(context).then_some(group.id));
-                tail_backlogs.extend(group.find_tail_backlog(context));
-                if context.get_log(group.id).get_state().has_ledger() {
-                    context.channels.has_transfers = true;
-                    if context.holder_candidates.require_other_rack() {
-                        context.peers.invalidate_needed_nodes();
-                    }
-                }
-            });
-            context.storage.delay_compaction(&tail_backlogs);
+        if self.context.channels.poll_group_check(self.context.now.monotonic) {
+            self.check_groups();
         }
         self.answer_probes();
         let context = &mut self.context;
-        context.counters.sweep_probes += context.channels.schedule_probes(context.now.monotonic, &context.metadata);
-        context.channels.router.handle_timers(context.now.monotonic, &context.metadata);
+        context.channels.handle_timers(context.now.monotonic, &context.metadata, &mut context.counters);
         while let Some((due_at, handle)) = context.channels.pop_due_timer(context.now.monotonic) {
             if let Some(group) = self.groups.get_mut(handle.group_id) {
                 group.handle_ledger_timer(context, due_at, handle);
@@ -149,7 +135,7 @@ impl Shard {
         loop {
             let (context, mut idle_group_ids) = (&mut self.context, Vec::new());
             let times = (context.now.monotonic, context.config.fence_timeout);
-            let due_items = context.channels.router.take_due_items(times, &context.metadata, |router, task, output| {
+            let due_items = context.channels.take_due_items(times, &context.metadata, |router, task, output| {
                 let group = self.groups.get_mut(task.source.group_id)?;
                 let credit_count = group.encode_delivery(&context.metadata, router, task, output);
                 context.counters.delivered_credits += credit_count.unwrap_or(0) as u64;

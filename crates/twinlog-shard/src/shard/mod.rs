@@ -369,7 +369,7 @@ impl Shard {
         let store_id = StoreId(context.metadata.store_id);
         let has_recovery = context.metadata.generations != previous.generations;
         if has_recovery {
-            context.channels.recovery_seen_at = context.now.monotonic;
+            context.channels.get_repair_cursors_mut().record_recovery(context.now.monotonic);
         }
         self.groups.for_each_group(|group| {
             if has_recovery {

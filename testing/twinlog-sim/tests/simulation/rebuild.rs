@@ -11,7 +11,7 @@ use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violatio
 use twinlog_storage::StorageConfig;
 
 use crate::support::*;
-use crate::transfers::execute_transfer;
+use crate::transfers::{append_large_records, execute_transfer};
 
 const NODE_COUNT: u32 = 6;
 const GROUP_COUNT: u32 = 18;
@@ -206,6 +206,23 @@ fn next_holder_of_a_rebuild_needs_no_earlier_entry() -> TestResult {
     rebuild.simulation.run_for(5 * SECOND)?;
     rebuild.check_progress()?;
     rebuild.finish_rebuild()
+}
+
+#[test]
+fn tail_of_a_rebuild_continues_on_the_next_holder_once_the_first_is_full() -> TestResult {
+    let mut rebuild = Rebuild::prepare_cluster(0, FAST_COPY_BYTES_PER_SECOND)?;
+    rebuild.wipe_node()?;
+    rebuild.check_credits()?;
+    rebuild.simulation.set_request_rate(0.0);
+    let holder_node_id = rebuild.get_holder_node_id();
+    rebuild.simulation.set_disk_capacity(holder_node_id, Some(12 << 20));
+    append_large_records(&mut rebuild.simulation)?;
+    let next_node_id = rebuild.get_holder_node_id();
+    assert!(next_node_id != holder_node_id && next_node_id % 2 == 1, "the holder is node {next_node_id}");
+    rebuild.check_credits()?;
+    rebuild.simulation.set_disk_capacity(holder_node_id, None);
+    rebuild.release_copies();
+    rebuild.simulation.finish()
 }
 
 #[test]

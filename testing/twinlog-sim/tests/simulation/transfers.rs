@@ -932,7 +932,7 @@ fn group_without_a_leader_at_a_forced_recovery_holds_its_trims_after_its_electio
 }
 
 /// Appends 2 MB to group 0.
-fn append_large_records(simulation: &mut Simulation) -> TestResult {
+pub fn append_large_records(simulation: &mut Simulation) -> TestResult {
     for _ in 0..2000 {
         let records = [NewRecord::put("", ""), NewRecord::put("", vec![0; 1 << 10])];
         let request = AppendRequest::new(records).with_idempotency_key(format!("{:?}", simulation.get_time()));

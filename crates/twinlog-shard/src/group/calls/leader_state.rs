@@ -14,7 +14,7 @@ impl Group {
             return None;
         }
         // A backup takes the entry before the mark for the last one that the recovery has kept.
-        if !context.channels.unlogged_marks.is_empty() {
+        if context.channels.has_unlogged_marks() {
             self.log_recovery_mark(context);
         }
         self.append_command_unchecked(context, command)

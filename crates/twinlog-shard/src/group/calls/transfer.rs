@@ -54,7 +54,7 @@ impl Group {
             self.report_overdue_hold(hold_id);
         }
         let reply = result.map(|(reply, counts)| {
-            context.add_transaction_counts(counts);
+            context.counters.add_transaction_counts(counts);
             reply
         });
         (command, reply)

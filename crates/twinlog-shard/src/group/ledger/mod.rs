@@ -1,73 +1,29 @@
 //! What a leader does for transfers and holds besides serving calls. `docs/internals/transfers.md` has the rules.
 //!
-//! A group that has never had a transfer has no [`LedgerLeader`].
+//! [`LedgerLeader`] has the state and the logic, and reaches the group only through a [`LeaderLog`]. This file passes the
+//! group's events to it. A group that has never had a transfer has none.
 
-mod holds;
-mod receiving;
+mod leader;
+mod leader_log;
+mod prefetch;
 mod repair;
 mod row_lookup;
-mod sending;
 mod status;
+mod transfer_checks;
 mod write_off;
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
-use rand::Rng;
-use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound, prefetch_value};
-use twinlog_proto::v1::{ChannelCorrection, ErrorCode};
-use twinlog_state_machine::{
-    CreditReceiver, CreditSender, HoldExpiry, LedgerState, Rows, Transaction, TransactionCounts,
-};
+use twinlog_consensus::{GroupId, MonotonicTime, NodeId};
+use twinlog_proto::v1::{ChannelCorrection, ClusterMetadata, ErrorCode};
+use twinlog_state_machine::{Acknowledgement, Delivery};
 use twinlog_storage::ReadId;
 
-use self::receiving::{Inbox, PendingAcknowledgement};
-use self::row_lookup::RowLookup;
-use self::write_off::WriteOffScan;
+pub(super) use self::leader::LedgerLeader;
+use self::leader_log::LeaderLog;
 use super::Group;
-use super::safety::LogSafety;
 use crate::calls::{Call, KeyLookupResult};
-use crate::channels::LedgerHandle;
+use crate::channels::message::ReplyAddress;
+use crate::channels::{ChannelRouter, DeliveryTask, LedgerHandle};
 use crate::context::ShardContext;
-
-/// The period in which a leader looks for expired holds. A failover can add a second one.
-const TIMER_PERIOD: Duration = Duration::from_millis(250);
-const TIMERS_PER_SETTLEMENT: u8 = 4;
-
-/// The state of one leadership. The next leader derives its own from the log.
-pub(crate) struct LedgerLeader {
-    handle: LedgerHandle,
-    sender: CreditSender,
-    /// The start of this state, if an earlier leader may have settled credits.
-    inherited_at: Option<MonotonicTime>,
-    /// Where the debits were when the last credits became sendable.
-    debit_safety: Option<LogSafety>,
-    /// Set in an inherited state until [`Group::hold_trims_after_election`].
-    may_have_missed_recovery: bool,
-    inbox: Inbox,
-    /// In ascending order of index.
-    acknowledgements: VecDeque<PendingAcknowledgement>,
-    receiver: CreditReceiver,
-    expiry: HoldExpiry,
-    /// Set from the timer until no timer of a hold is due.
-    is_expiry_due: bool,
-    timers_since_settlement: u8,
-    /// The last entry that the timer has caused. A leader that cannot commit logs no further one.
-    timer_index: LogIndex,
-    /// The group's share of the node's `outbox_bytes`.
-    charged_bytes: usize,
-    /// Confirms that this leader was current when a channel last stopped.
-    stop_round: Option<ReadRound>,
-    /// Set from a failed lookup of settled positions until the timer.
-    has_position_lookup_failed: bool,
-    inbox_lookup: RowLookup,
-    expiry_lookup: RowLookup,
-    position_lookup: RowLookup,
-    /// The corrections of channels that wait for `correction_lookup`.
-    corrections: VecDeque<Call<Box<ChannelCorrection>>>,
-    correction_lookup: RowLookup,
-    write_off_scan: Option<Box<WriteOffScan>>,
-}
 
 impl Group {
     /// Creates the [`LedgerLeader`] of a leader that has none, unless the group awaits a restore. A credit would end
@@ -77,35 +33,10 @@ impl Group {
         if self.awaits_restore(context) {
             return;
         }
-        let handle = context.channels.create_handle(self.id);
-        let (generation, term) = (self.get_generation(context).0, self.replica.get_epoch().term.0);
-        context.channels.router.initialize_attempt_numbers(|| context.random.random_range(1..1 << 34));
-        // The groups that a node takes over together must not settle together.
-        let delay = TIMER_PERIOD.mul_f64(context.random.random());
-        context.channels.start_timer(context.now.monotonic + delay, handle);
-        self.ledger = Some(Box::new(LedgerLeader {
-            handle,
-            sender: CreditSender::new(&leader.state, generation),
-            inherited_at: leader.state.has_ledger().then_some(context.now.monotonic),
-            debit_safety: None,
-            may_have_missed_recovery: leader.state.has_ledger(),
-            inbox: Inbox::default(),
-            acknowledgements: VecDeque::new(),
-            receiver: CreditReceiver::new(&leader.state, generation, term),
-            expiry: HoldExpiry::default(),
-            is_expiry_due: false,
-            timers_since_settlement: context.random.random_range(0..TIMERS_PER_SETTLEMENT),
-            timer_index: LogIndex(0),
-            charged_bytes: 0,
-            stop_round: None,
-            has_position_lookup_failed: false,
-            inbox_lookup: RowLookup::default(),
-            expiry_lookup: RowLookup::default(),
-            position_lookup: RowLookup::default(),
-            corrections: VecDeque::new(),
-            correction_lookup: RowLookup::default(),
-            write_off_scan: None,
-        }));
+        let handle = context.channels.create_handle(self.id, &mut context.random);
+        let leadership = (&leader.state, self.get_generation(context).0, self.replica.get_epoch().term.0);
+        let start = (handle, context.now.monotonic);
+        self.ledger = Some(Box::new(LedgerLeader::new(start, leadership, &mut context.channels, &mut context.random)));
         self.track_outbox(context);
     }
 
@@ -118,122 +49,110 @@ impl Group {
     }
 
     pub(super) fn end_ledger(&mut self, context: &mut ShardContext) {
-        let Some(mut ledger) = self.ledger.take() else { return };
-        context.channels.outbox_bytes -= ledger.charged_bytes;
+        let Some(ledger) = self.ledger.take() else { return };
         context.calls.credit_waits.end_group_waits(self.id);
-        ledger.reject_all_deliveries(context, self.find_leader_hint(context));
-        for call in ledger.corrections {
-            context
-                .refuse_call(call.caller, self.create_leader_error(context, ErrorCode::NotLeader, "no longer leads"));
+        let leader_hint = self.find_leader_hint(context);
+        for caller in ledger.end_leadership(&mut LeaderLog::new(self, context), leader_hint) {
+            context.refuse_call(caller, self.create_leader_error(context, ErrorCode::NotLeader, "no longer leads"));
         }
     }
 
-    /// Starts to load what [`Self::prefetch_ledger`] reads.
+    /// Lends the log to the [`LedgerLeader`], if there is one. `self.ledger` is empty meanwhile, so the state ends only
+    /// here if `step` returns `None`, also after a step-down.
     #[inline]
-    pub fn prefetch_ledger_pointers(&self) {
-        prefetch_value(&self.ledger);
-        prefetch_value(&self.leader_state);
-        prefetch_value(&self.is_ready);
+    fn step_ledger(
+        &mut self,
+        context: &mut ShardContext,
+        step: impl FnOnce(&mut LedgerLeader, &mut LeaderLog<'_>) -> Option<()>,
+    ) {
+        let Some(mut ledger) = self.ledger.take() else { return };
+        let result = step(&mut ledger, &mut LeaderLog::new(self, context));
+        self.ledger = Some(ledger);
+        if result.is_none() || self.leader_state.is_none() {
+            self.end_ledger(context);
+            self.resume_ledger(context);
+        }
     }
 
-    /// Starts to load what [`Self::advance_ledger`] needs into the CPU's cache.
+    /// Follows each command that may have changed the outbox.
     #[inline]
-    pub fn prefetch_ledger(&self) {
-        if let (Some(ledger), Some(leader)) = (self.ledger.as_deref(), &self.leader_state) {
-            prefetch_value(ledger);
-            prefetch_value(leader.state.get_ledger());
+    pub(super) fn track_outbox(&mut self, context: &mut ShardContext) {
+        if let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) {
+            ledger.track_outbox(leader.state.get_ledger(), &mut context.channels);
         }
     }
 
     /// Does the work that new deliveries, commits and copies allow.
     #[inline]
     pub(super) fn advance_ledger(&mut self, context: &mut ShardContext) {
-        if !context.channels.unlogged_marks.is_empty() && self.can_serve_calls(context) {
+        if context.channels.has_unlogged_marks() && self.can_serve_calls(context) {
             self.log_recovery_mark(context);
         }
-        if self.ledger.is_some() {
-            self.hold_trims_after_election(context);
-            self.apply_deliveries(context);
-            self.expire_holds(context);
-            self.load_settled_positions(context);
-            self.send_protected_credits(context);
-            self.release_acknowledgements(context);
-        }
+        self.hold_trims_after_election(context);
+        self.step_ledger(context, LedgerLeader::advance_ledger);
     }
 
     pub fn handle_ledger_timer(&mut self, context: &mut ShardContext, due_at: MonotonicTime, handle: LedgerHandle) {
-        let Some(ledger) = self.ledger.as_mut().filter(|ledger| ledger.handle == handle) else { return };
-        // The phase survives a pause of the process.
-        let period_count = context.now.monotonic.duration_since(due_at).div_duration_f64(TIMER_PERIOD) as u32 + 1;
-        context.channels.start_timer(due_at + TIMER_PERIOD * period_count, handle);
-        (ledger.is_expiry_due, ledger.has_position_lookup_failed) = (true, false);
-        ledger.timers_since_settlement = (ledger.timers_since_settlement + 1) % TIMERS_PER_SETTLEMENT;
-        if ledger.timers_since_settlement == 0 {
-            ledger.receiver.evict_idle_channels();
-            ledger.release_unused_memory();
-        }
-        if ledger.timer_index <= self.replica.get_commit_index()
-            && (ledger.timers_since_settlement == 0 || ledger.exceeds_memory_share(context, 2))
-            && self.can_serve_calls(context)
-            && !context.clock.awaits_confirmation()
-        {
-            self.settle_credits(context);
-        }
-        self.mark_ready(context);
+        self.step_ledger(context, |ledger, log| ledger.handle_timer(log, due_at, handle));
     }
 
-    /// Continues the work that has waited for the lookup `read_id`. The result is exact only now.
     pub fn handle_ledger_lookup(&mut self, context: &mut ShardContext, read_id: ReadId, result: KeyLookupResult) {
-        let Some(ledger) = &mut self.ledger else { return };
-        if ledger.inbox_lookup.awaits_read(read_id) {
-            ledger.inbox_lookup.set_result(result);
-            self.apply_deliveries(context);
-        } else if ledger.expiry_lookup.awaits_read(read_id) {
-            ledger.expiry_lookup.set_result(result);
-            self.expire_holds(context);
-        } else if ledger.position_lookup.awaits_read(read_id) {
-            ledger.position_lookup.set_result(result);
-            self.load_settled_positions(context);
-        } else if ledger.correction_lookup.awaits_read(read_id) {
-            ledger.correction_lookup.set_result(result);
-            self.apply_corrections(context);
-        }
-        self.mark_ready(context);
+        self.step_ledger(context, |ledger, log| ledger.handle_lookup(log, read_id, result));
     }
 
-    /// Logs the records that `fill_transaction` derives from `rows`, and returns its result. Returns `None` if the
-    /// replica accepts no command.
-    fn log_transaction<T>(
+    pub(super) fn queue_correction(&mut self, context: &mut ShardContext, call: Call<Box<ChannelCorrection>>) {
+        self.start_ledger(context);
+        assert!(self.ledger.is_some(), "a leader serves the call");
+        self.step_ledger(context, |ledger, log| ledger.queue_correction(log, call));
+    }
+
+    /// Queues `delivery` for the end of the loop iteration, or rejects it.
+    pub fn accept_delivery(&mut self, context: &mut ShardContext, address: ReplyAddress, delivery: Delivery) {
+        self.start_ledger(context);
+        if self.ledger.as_mut().is_some_and(|ledger| ledger.handle_delivery(address, delivery)) {
+            self.mark_ready(context);
+        } else {
+            let leader_hint = self.find_leader_hint(context);
+            context.channels.reject_delivery(&mut context.counters, address, leader_hint);
+        }
+    }
+
+    /// Appends the delivery of `task` to `output`, and returns the number of its credits. `None` ends the task.
+    pub fn encode_delivery(
+        &mut self,
+        metadata: &ClusterMetadata,
+        router: &ChannelRouter,
+        task: DeliveryTask,
+        output: &mut Vec<u8>,
+    ) -> Option<usize> {
+        let find_max_term = |time| {
+            let is_lossless = metadata.get_generation(task.destination_group.0) == 1;
+            router.find_max_term(task.destination_group, time).filter(|_| is_lossless)
+        };
+        self.ledger.as_mut()?.encode_delivery(
+            self.leader_state.as_ref()?.state.get_ledger(),
+            task,
+            find_max_term,
+            output,
+        )
+    }
+
+    /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.
+    pub fn handle_acknowledgement(
         &mut self,
         context: &mut ShardContext,
-        rows: &Rows,
-        fill_transaction: impl FnOnce(&mut LedgerLeader, &LedgerState, &mut Transaction<'_>) -> T,
-    ) -> Option<T> {
-        let header = self.prepare_command_header(context);
-        let state = &self.leader_state.as_ref()?.state;
-        let mut transaction = Transaction::new(self.id.0, state, rows, header);
-        transaction.set_generation(self.get_generation(context).0);
-        transaction.set_hold_time(self.get_group_time(context).time_ms);
-        let result = fill_transaction(self.ledger.as_mut()?, state.get_ledger(), &mut transaction);
-        let counts = transaction.get_counts();
-        let Some(command) = transaction.into_command(&mut context.encoder) else { return Some(result) };
-        if self.append_command(context, command).is_none() {
-            // `fill_transaction` has relied on the entry.
-            self.end_ledger(context);
-            self.resume_ledger(context);
-            return None;
-        }
-        context.add_transaction_counts(counts);
-        Some(result)
+        destination_group: GroupId,
+        task: Option<DeliveryTask>,
+        acknowledgement: &Acknowledgement,
+    ) {
+        self.step_ledger(context, |ledger, log| {
+            ledger.handle_acknowledgement(log, destination_group, task, acknowledgement);
+            Some(())
+        });
     }
-}
 
-impl ShardContext {
-    pub(super) fn add_transaction_counts(&mut self, counts: TransactionCounts) {
-        self.counters.sent_credits += counts.sent_credits;
-        self.counters.applied_credits += counts.applied_credits;
-        self.counters.credit_rejections += counts.rejected_credits;
-        self.counters.opened_holds += counts.opened_holds;
-        self.counters.expired_holds += counts.expired_holds;
+    fn find_leader_hint(&self, context: &ShardContext) -> Option<NodeId> {
+        let leader = self.replica.get_leader().filter(|_| !self.replica.is_leader());
+        leader.filter(|leader| !context.peers.is_suspected(*leader)).map(|leader| leader.node_id)
     }
 }

@@ -1,16 +1,12 @@
-//! Marks a group after a forced recovery, and logs the corrections of its channels (X11).
+//! Marks a group after a forced recovery, and logs the marks of its repair (X11).
 
 mod safe_time;
 mod trim_hold;
 
-use std::task::Poll;
-
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, RecoveryMark};
-use twinlog_state_machine::{Correction, Rows, create_recovery_mark};
-use twinlog_storage::StorageError;
+use twinlog_state_machine::create_recovery_mark;
 
-use crate::calls::{Call, convert_storage_error};
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -34,20 +30,18 @@ impl Group {
         let mut mark = create_recovery_mark(previous, generation, loss_logical_time);
         let first_run = self.replica.get_log().get_runs().iter().find(|run| run.start.generation.0 == generation);
         mark.first_lost_index = first_run.map_or(0, |run| run.first_index.0);
-        if context.channels.unlogged_marks.get(&self.id).is_none_or(|mark| mark.generation != generation) {
-            context.channels.unlogged_marks.insert(self.id, mark);
-        }
+        context.channels.add_unlogged_mark(self.id, mark);
     }
 
     #[cold]
     pub(in crate::group) fn log_recovery_mark(&mut self, context: &mut ShardContext) {
-        if context.channels.unlogged_marks.contains_key(&self.id)
+        if context.channels.find_unlogged_mark(self.id).is_some()
             && !self.is_locked_for_restore()
             && let Some(mark) = self.find_recovery_mark(context)
         {
             let command = context.encoder.encode_recovery_mark(&mark);
             if self.append_command_unchecked(context, command).is_some() {
-                context.channels.unlogged_marks.remove(&self.id);
+                context.channels.remove_unlogged_mark(self.id);
             }
         }
     }
@@ -56,7 +50,7 @@ impl Group {
     pub(super) fn find_recovery_mark(&self, context: &ShardContext) -> Option<RecoveryMark> {
         let generation = self.replica.get_generation().0;
         let logged_mark = self.leader_state.as_ref()?.state.get_recovery_mark();
-        let mut marks = logged_mark.into_iter().chain(context.channels.unlogged_marks.get(&self.id).copied());
+        let mut marks = logged_mark.into_iter().chain(context.channels.find_unlogged_mark(self.id));
         let mark = marks.find(|mark| mark.generation == generation);
         mark.or_else(|| (generation > 1).then(|| create_recovery_mark(None, generation, 0)))
     }
@@ -79,7 +73,7 @@ impl Group {
     #[inline]
     pub fn has_outdated_generations(&self, context: &ShardContext) -> bool {
         let state = self.leader_state.as_ref().map(|leader| &leader.state);
-        state.is_some_and(|state| context.channels.generation_sum < state.get_min_generation_sum())
+        state.is_some_and(|state| context.channels.get_generation_sum() < state.get_min_generation_sum())
     }
 
     /// Logs a generation fence, which the metadata must meet already. Returns `None` if the replica accepts no command.
@@ -88,81 +82,11 @@ impl Group {
         context: &mut ShardContext,
         min_generation_sum: u64,
     ) -> Option<Result<api::ReconcileReply, api::Error>> {
-        if let Err(error) = context.check_generation_sum(min_generation_sum) {
+        if let Err(error) = context.channels.check_generation_sum(min_generation_sum) {
             return Some(Err(error));
         }
         let command = context.encoder.encode_generation_fence(min_generation_sum);
         self.append_untimed_command(context, command)?;
         Some(Ok(self.create_reconcile_reply(context)))
-    }
-
-    pub(in crate::group) fn queue_correction(
-        &mut self,
-        context: &mut ShardContext,
-        call: Call<Box<api::ChannelCorrection>>,
-    ) {
-        self.start_ledger(context);
-        self.ledger.as_mut().expect("a leader serves the call").corrections.push_back(call);
-        self.apply_corrections(context);
-    }
-
-    pub(super) fn apply_corrections(&mut self, context: &mut ShardContext) {
-        while let (Some(ledger), Some(leader)) = (self.ledger.as_deref_mut(), &mut self.leader_state)
-            && let Some(call) = ledger.corrections.pop_front()
-        {
-            let correction = Correction::new(&call.request);
-            match ledger
-                .correction_lookup
-                .poll_rows(context, (self.id, &self.replica), leader, |_, visit| correction.visit_keys(visit))
-            {
-                Poll::Pending => return ledger.corrections.push_front(call),
-                Poll::Ready(Err(error)) => context.refuse_call(call.caller, convert_storage_error(error)),
-                Poll::Ready(Ok(rows)) if rows.has_repairable_loss() => {
-                    let detail = "the correction needs a lost record that another replica may restore".to_owned();
-                    let error = StorageError::Damaged { group_id: self.id, detail };
-                    context.refuse_call(call.caller, convert_storage_error(error));
-                }
-                Poll::Ready(Ok(rows)) => {
-                    let result = self.log_correction(context, &rows, &correction);
-                    self.finish_reconciliation(context, call.caller, result);
-                }
-            }
-        }
-    }
-
-    /// Logs `correction` unless it awaits its commit already. Returns `None` if the replica accepts no command.
-    fn log_correction(
-        &mut self,
-        context: &mut ShardContext,
-        rows: &Rows,
-        correction: &Correction<'_>,
-    ) -> Option<Result<api::ReconcileReply, api::Error>> {
-        let key = (self.ledger.as_ref()?.handle, correction.compute_fingerprint());
-        if let Some(reply) = context.channels.find_correction_reply(key, self.replica.get_commit_index()) {
-            return Some(Ok(reply));
-        }
-        let fence_result = context.check_generation_sum(self.leader_state.as_ref()?.state.get_min_generation_sum());
-        if let Err(error) = fence_result.and_then(|()| correction.check_source_generation(&context.metadata)) {
-            return Some(Err(error));
-        }
-        let result = self.log_transaction(context, rows, |ledger, _, transaction| {
-            ledger.receiver.apply_correction(transaction, correction)
-        })?;
-        let result =
-            result.map(|in_doubt_count| api::ReconcileReply { in_doubt_count, ..self.create_reconcile_reply(context) });
-        let index = self.replica.get_log().get_last_index();
-        Some(result.inspect(|reply| context.channels.add_correction_reply(key, index, *reply)))
-    }
-}
-
-impl ShardContext {
-    fn check_generation_sum(&self, min_generation_sum: u64) -> Result<(), api::Error> {
-        let sum = self.channels.generation_sum;
-        if sum < min_generation_sum {
-            let message =
-                format!("the leader's metadata has generation_sum {sum}, expected at least {min_generation_sum}");
-            return Err(api::Error::not_applied(api::ErrorCode::ConditionFailed, message));
-        }
-        Ok(())
     }
 }

@@ -19,17 +19,19 @@ impl Group {
     /// The destination of an outdated leader is ahead of its log, so only a confirmed leader reports a stop.
     pub(super) fn iterate_stopped_channels(&self) -> impl Iterator<Item = api::StoppedChannel> {
         let is_confirmed = |round| self.replica.get_read_status(round) == ReadStatus::Confirmed;
-        let ledger = self.ledger.iter().filter(move |ledger| ledger.stop_round.is_some_and(is_confirmed));
-        ledger.flat_map(|ledger| ledger.sender.get_stopped_channels()).map(|(group, channel)| api::StoppedChannel {
-            source_group: self.id.0,
-            destination_group: *group,
-            settled_sequence: channel.settled.sequence,
-            received_sequence: channel.received.sequence,
+        let ledger = self.ledger.iter().filter(move |ledger| ledger.get_stop_round().is_some_and(is_confirmed));
+        ledger.flat_map(|ledger| ledger.get_sender().get_stopped_channels()).map(|(group, channel)| {
+            api::StoppedChannel {
+                source_group: self.id.0,
+                destination_group: *group,
+                settled_sequence: channel.settled.sequence,
+                received_sequence: channel.received.sequence,
+            }
         })
     }
 
     fn is_credit_pending(&self, credit: &OutboxCredit) -> bool {
-        self.ledger.as_ref().is_none_or(|ledger| ledger.sender.is_pending(credit))
+        self.ledger.as_ref().is_none_or(|ledger| ledger.get_sender().is_pending(credit))
     }
 
     /// Adds the group to `status` if this replica leads it.
@@ -45,13 +47,13 @@ impl Group {
         let raise_age = |age_ms: &mut u64, timestamp_ms: Option<u64>| {
             *age_ms = unix_ms.saturating_sub(timestamp_ms.unwrap_or(unix_ms)).max(*age_ms);
         };
-        if ledger.sender.get_pending_count() > 0 {
+        if ledger.get_sender().get_pending_count() > 0 {
             let oldest_credit = state.get_outbox().iter().find(|credit| self.is_credit_pending(credit));
             raise_age(&mut status.oldest_pending_credit_age_ms, oldest_credit.map(|credit| credit.timestamp_ms));
         }
         raise_age(&mut status.oldest_rejected_credit_age_ms, state.get_oldest_rejection_ms());
         status.ledger_group_count += u64::from(leader.state.has_ledger());
-        status.pending_credit_count += ledger.sender.get_pending_count() as u64;
+        status.pending_credit_count += ledger.get_sender().get_pending_count() as u64;
         status.rejected_credit_count += state.count_rejected_credits();
         status.open_hold_count += state.get_open_hold_count();
         status.stopped_channel_count += self.iterate_stopped_channels().count() as u64;
@@ -65,7 +67,7 @@ impl Group {
         if self.ledger.as_ref().is_some_and(|ledger| ledger.has_outdated_uncommitted_credit(metadata, commit_index)) {
             return 0;
         }
-        context.channels.generation_sum
+        context.channels.get_generation_sum()
     }
 
     /// Returns the page of committed, pending credits that `request` selects.
@@ -77,7 +79,8 @@ impl Group {
         let state = context.get_log(self.id).get_state();
         // A snapshot at this time has the outcome of every credit that the page omits (X15).
         let logical_time = self.leader_state.as_ref().map_or(state, |leader| &leader.state).get_logical_time();
-        let acknowledged_time = self.ledger.as_ref().map_or(0, |ledger| ledger.sender.get_acknowledged_logical_time());
+        let acknowledged_time =
+            self.ledger.as_ref().map_or(0, |ledger| ledger.get_sender().get_acknowledged_logical_time());
         let mut reply = api::ListCreditsReply {
             header: Some(self.create_header(context)),
             end_offset: state.get_next_offset(),

@@ -8,23 +8,18 @@ use bytes::Bytes;
 use twinlog_state_machine::ScanScope;
 use twinlog_storage::{ReadId, ReadLimits, ScanPage, ScanPosition, ScanQuery, StorageError};
 
+use super::leader::WriteOffScan;
 use crate::context::ShardContext;
 use crate::group::Group;
 
 const PAGE_LIMITS: ReadLimits = ReadLimits { max_records: 1024, max_bytes: 1 << 20 };
-
-/// The search for open holds at accepted offsets.
-pub(super) struct WriteOffScan {
-    read_id: ReadId,
-    offsets: Range<u64>,
-}
 
 impl Group {
     /// Starts to withdraw one acceptance whose records are restored or replaced, so that it hides no later loss of those offsets.
     pub(in crate::group) fn withdraw_obsolete_acceptance(&mut self, context: &mut ShardContext) {
         let Some(offsets) = self.find_obsolete_acceptance(context) else { return };
         match &self.ledger {
-            Some(ledger) if ledger.write_off_scan.is_some() => {}
+            Some(ledger) if ledger.has_write_off_scan() => {}
             _ if self.leader_state.as_ref().is_some_and(|leader| leader.state.has_ledger()) => {
                 self.start_write_off_page(context, offsets.start, offsets)
             }
@@ -63,7 +58,7 @@ impl Group {
             && let Ok(read_id) = context.storage.scan_keys(self.id, query)
         {
             context.channels.add_lookup(read_id, self.id);
-            ledger.write_off_scan = Some(Box::new(WriteOffScan { read_id, offsets }));
+            ledger.await_write_off_scan(WriteOffScan { read_id, offsets });
         }
     }
 
@@ -76,8 +71,8 @@ impl Group {
     ) {
         let obsolete_offsets = self.find_obsolete_acceptance(context);
         let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state) else { return };
-        let Some(scan) = ledger.write_off_scan.take_if(|scan| scan.read_id == read_id) else { return };
-        let (Ok(page), Some(offsets)) = (result, obsolete_offsets.filter(|offsets| *offsets == scan.offsets)) else {
+        let Some(scanned) = ledger.take_write_off_scan(read_id) else { return };
+        let (Ok(page), Some(offsets)) = (result, obsolete_offsets.filter(|offsets| *offsets == scanned)) else {
             return;
         };
         let holds = Vec::from_iter(page.records.iter().filter_map(|record| leader.state.find_written_off_hold(record)));
@@ -88,8 +83,7 @@ impl Group {
                 hold_count = holds.len(),
                 "closing restored holds without returning their amounts, because their loss was accepted"
             );
-            ledger.expiry.request_write_off(holds);
-            ledger.is_expiry_due = true;
+            ledger.request_expiry(|expiry| expiry.request_write_off(holds));
             self.mark_ready(context);
         } else if let Some(position) = page.next_position.filter(|position| position.next_offset < offsets.end) {
             self.start_write_off_page(context, position.next_offset, offsets);

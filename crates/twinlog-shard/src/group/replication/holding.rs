@@ -26,7 +26,7 @@ impl ShardContext {
         self.get_format_version() >= ClusterVersion::V7
     }
 
-    fn is_in_other_rack(&self, replica_id: ReplicaId) -> bool {
+    pub(in crate::group) fn is_in_other_rack(&self, replica_id: ReplicaId) -> bool {
         self.metadata.spans_racks(&[self.get_node_id().0, replica_id.node_id.0])
     }
 }

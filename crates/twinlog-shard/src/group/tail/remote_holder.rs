@@ -81,8 +81,12 @@ impl Group {
     }
 
     pub(super) fn has_transfers(&self, context: &ShardContext) -> bool {
-        let has_applied_transfers = || context.storage.get_log(self.id).is_some_and(|log| log.get_state().has_ledger());
-        self.ledger.is_some() || (self.leader_state.is_none() && has_applied_transfers())
+        // `ledger` is empty while it takes a step.
+        self.ledger.is_some()
+            || match &self.leader_state {
+                Some(leader) => leader.state.has_ledger(),
+                None => context.storage.get_log(self.id).is_some_and(|log| log.get_state().has_ledger()),
+            }
     }
 
     /// Returns whether the tail is in this node's rack, and no catch-up of the peer is about to replace it.

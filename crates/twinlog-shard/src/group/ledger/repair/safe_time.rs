@@ -48,7 +48,7 @@ impl Group {
         if offset >= context.get_log(self.id).get_state().get_next_offset() || !state.has_ledger() {
             return Some(u64::MAX);
         }
-        match context.channels.exposed_records.get(&self.id).filter(|record| self.is_exposed_record(record, context))? {
+        match self.find_exposed_record(context)? {
             ExposedRecord { logical_time: Lookup::Ready(logical_time), .. } => Some(*logical_time),
             _ => None,
         }
@@ -65,9 +65,11 @@ impl Group {
         (self.is_solo() && followers.any(lacks_space)).then(|| self.get_two_copy_offset(context))
     }
 
-    fn is_exposed_record(&self, record: &ExposedRecord, context: &ShardContext) -> bool {
-        let previous_index = self.get_replication_state(context).two_copy_index;
-        (record.term, record.previous_index) == (self.replica.get_epoch().term, previous_index)
+    /// Returns the node's note of the first record on one copy, unless that is outdated.
+    fn find_exposed_record<'a>(&self, context: &'a ShardContext) -> Option<&'a ExposedRecord> {
+        let record = context.channels.get_repair_cursors().get_exposed_record(self.id)?;
+        let current = (self.replica.get_epoch().term, self.replica.get_two_copy_index());
+        ((record.term, record.previous_index) == current).then_some(record)
     }
 
     /// Reads the logical time of the first record on one copy, if that has changed. An offset would name only its segment.
@@ -75,13 +77,8 @@ impl Group {
         let has_ledger = self.leader_state.as_ref().is_some_and(|leader| leader.state.has_ledger());
         let exists = |offset: &u64| has_ledger && *offset < context.get_log(self.id).get_state().get_next_offset();
         if self.find_exposed_offset(context).filter(exists).is_none() {
-            context.channels.exposed_records.remove(&self.id);
-        } else if !context
-            .channels
-            .exposed_records
-            .get(&self.id)
-            .is_some_and(|record| self.is_exposed_record(record, context))
-        {
+            context.channels.get_repair_cursors_mut().set_exposed_record(self.id, None);
+        } else if self.find_exposed_record(context).is_none() {
             let previous_index = self.get_replication_state(context).two_copy_index;
             // An earlier record of the same segment may be the first that a replica cannot read.
             let is_intact = self.get_replication_state(context).first_corrupt_offset.is_none()
@@ -99,7 +96,7 @@ impl Group {
                     None => Lookup::Ready(0),
                 };
             let record = ExposedRecord { term: self.replica.get_epoch().term, previous_index, logical_time };
-            context.channels.exposed_records.insert(self.id, record);
+            context.channels.get_repair_cursors_mut().set_exposed_record(self.id, Some(record));
         }
     }
 
@@ -109,14 +106,14 @@ impl Group {
         read_id: ReadId,
         result: Result<Vec<Entry>, StorageError>,
     ) {
-        let is_awaited =
-            |record: &&mut ExposedRecord| matches!(record.logical_time, Lookup::Pending(id) if id == read_id);
-        match (context.channels.exposed_records.get_mut(&self.id).filter(is_awaited), result) {
-            (Some(record), Ok(entries)) => {
-                record.logical_time = Lookup::Ready(find_safe_bound(&entries, record.previous_index))
-            }
-            (Some(_), Err(_)) => drop(context.channels.exposed_records.remove(&self.id)),
-            (None, _) => {}
+        let cursors = context.channels.get_repair_cursors_mut();
+        if let Some(&ExposedRecord { term, previous_index, logical_time: Lookup::Pending(awaited_id) }) =
+            cursors.get_exposed_record(self.id)
+            && awaited_id == read_id
+        {
+            let logical_time = result.ok().map(|entries| Lookup::Ready(find_safe_bound(&entries, previous_index)));
+            let record = logical_time.map(|logical_time| ExposedRecord { term, previous_index, logical_time });
+            cursors.set_exposed_record(self.id, record);
         }
     }
 

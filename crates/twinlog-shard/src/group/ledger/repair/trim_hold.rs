@@ -1,12 +1,9 @@
 //! Keeps trims away from the records that a repair of the channels may need (X20).
 
-use std::mem;
-
-use twinlog_consensus::MonotonicTime;
 use twinlog_state_machine::{Acknowledgement, Cursor};
 use twinlog_storage::{Lookup, ReadId};
 
-use crate::channels::{CursorSearch, TrimHold};
+use crate::channels::{CursorRelease, CursorSearch, Leadership};
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -22,7 +19,7 @@ impl Group {
             let cursor = Cursor { offset, generation: self.get_generation(context).0, is_holding: true };
             self.log_repair_cursor(context, Some(cursor))?;
         }
-        self.get_trim_hold(context).used_at = context.now.monotonic;
+        context.channels.get_repair_cursors_mut().record_use(context.now.monotonic, self.get_leadership());
         Some(())
     }
 
@@ -35,7 +32,7 @@ impl Group {
     pub fn hold_trims_after_recovery(&mut self, context: &mut ShardContext) {
         if let Some(leader) = self.leader_state.as_ref().filter(|leader| leader.state.has_ledger()) {
             // No sweep from before the recovery may advance the cursor.
-            context.channels.trim_holds.remove(&self.id);
+            context.channels.get_repair_cursors_mut().forget_cursor(self.id);
             self.hold_trims_for_repair(context, leader.state.get_start_offset());
         }
     }
@@ -43,14 +40,13 @@ impl Group {
     /// Does the same once in a new leader, if the group may have had none at a forced recovery: no repair has logged a
     /// generation fence since, and no sweep of this node has ended.
     pub(in crate::group) fn hold_trims_after_election(&mut self, context: &mut ShardContext) {
-        if self.ledger.as_ref().is_some_and(|ledger| ledger.may_have_missed_recovery) && self.can_serve_calls(context) {
-            self.ledger.iter_mut().for_each(|ledger| ledger.may_have_missed_recovery = false);
-            let channels = &context.channels;
-            if self
-                .leader_state
-                .as_ref()
-                .is_some_and(|leader| leader.state.get_min_generation_sum() < channels.generation_sum)
-                && channels.sweep.find_result_after(channels.recovery_seen_at).is_none()
+        if self.ledger.as_ref().is_some_and(|ledger| ledger.may_have_missed_recovery())
+            && self.can_serve_calls(context)
+            && let (Some(ledger), Some(leader)) = (&mut self.ledger, &self.leader_state)
+        {
+            ledger.end_recovery_check();
+            if leader.state.get_min_generation_sum() < context.channels.get_generation_sum()
+                && !context.channels.get_repair_cursors().is_recovery_repaired()
             {
                 self.hold_trims_after_recovery(context);
             }
@@ -75,26 +71,25 @@ impl Group {
     /// Returns whether it has deleted the cursor.
     pub fn release_trim_hold(&mut self, context: &mut ShardContext) -> bool {
         let Some(held_offset) = self.find_repair_offset() else {
-            context.channels.trim_holds.remove(&self.id);
+            context.channels.get_repair_cursors_mut().forget_cursor(self.id);
             return false;
         };
-        let &mut TrimHold { used_at, sampled_at, .. } = self.get_trim_hold(context);
-        if self.can_serve_calls(context) {
-            let sweep = &context.channels.sweep;
-            if sweep.find_result_after(used_at).is_some_and(|result| result.are_other_groups_paired(self.id)) {
-                return self.log_repair_cursor(context, None).is_some();
-            }
-            // A sweep that starts in the pass of the sample sends its probes after it.
-            if let Some(result) = sweep.find_result_after(MonotonicTime(sampled_at.0.saturating_sub(1))) {
-                self.start_cursor_search(context, held_offset, result.safe_time);
-            }
+        let offsets = held_offset..context.get_log(self.id).get_state().get_next_offset();
+        let (now, can_log) = (context.now.monotonic, self.can_serve_calls(context));
+        match context.channels.get_repair_cursors_mut().poll_release(now, self.get_leadership(), offsets, can_log) {
+            Some(CursorRelease::Delete) => return self.log_repair_cursor(context, None).is_some(),
+            Some(CursorRelease::Advance(search)) => self.continue_cursor_search(context, search),
+            None => {}
         }
         // No event tells a quiet group that its step is due.
         if self.is_solo() && self.is_limiting_repair_cursors(context) {
             self.mark_ready(context);
         }
         if self.find_safe_time(context).is_some() {
-            context.channels.sweep.start_sweep(context.now.monotonic, context.metadata.groups.len() as u32);
+            context
+                .channels
+                .get_repair_cursors_mut()
+                .request_sweep(context.now.monotonic, context.metadata.groups.len());
         }
         false
     }
@@ -103,40 +98,18 @@ impl Group {
         self.leader_state.as_ref()?.state.get_cursors().find_repair_offset()
     }
 
-    /// An earlier leader may have used the cursor until this one was elected, so a new term starts with a use.
-    fn get_trim_hold<'a>(&self, context: &'a mut ShardContext) -> &'a mut TrimHold {
-        let (term, now) = (self.replica.get_epoch().term, context.now.monotonic);
-        if context.channels.trim_holds.get(&self.id).is_some_and(|hold| hold.term != term) {
-            context.channels.trim_holds.remove(&self.id);
-        }
-        context.channels.trim_holds.entry(self.id).or_insert(TrimHold {
-            term,
-            used_at: now,
-            sampled_at: now,
-            sampled_offset: 0,
-            search: None,
-        })
-    }
-
-    /// Starts to search the records before the last sample, and takes the next sample.
-    fn start_cursor_search(&mut self, context: &mut ShardContext, held_offset: u64, safe_time: u64) {
-        let (now, next_offset) = (context.now.monotonic, context.get_log(self.id).get_state().get_next_offset());
-        let hold = self.get_trim_hold(context);
-        if hold.search.is_none() {
-            let offsets = held_offset..mem::replace(&mut hold.sampled_offset, next_offset);
-            hold.sampled_at = now;
-            self.continue_cursor_search(context, CursorSearch { offsets, safe_time });
-        }
+    fn get_leadership(&self) -> Leadership {
+        (self.id, self.replica.get_epoch().term)
     }
 
     /// Reads records until one is pending, or else moves the cursor to the start of the remaining offsets.
     fn continue_cursor_search(&mut self, context: &mut ShardContext, mut search: CursorSearch) {
-        if search.safe_time == u64::MAX {
-            search.offsets.start = search.offsets.end;
-        }
         while !search.offsets.is_empty() {
             match self.read_logical_time(context, search.get_next_offset()) {
-                Some(Lookup::Pending(read_id)) => return self.get_trim_hold(context).search = Some((read_id, search)),
+                Some(Lookup::Pending(read_id)) => {
+                    let cursors = context.channels.get_repair_cursors_mut();
+                    return cursors.suspend_search(context.now.monotonic, self.get_leadership(), read_id, search);
+                }
                 Some(Lookup::Ready(logical_time)) => search.narrow_offsets(Some(logical_time)),
                 None => search.narrow_offsets(None),
             }
@@ -154,9 +127,8 @@ impl Group {
         read_id: ReadId,
         logical_time: Option<u64>,
     ) {
-        let hold =
-            context.channels.trim_holds.get_mut(&self.id).filter(|hold| hold.term == self.replica.get_epoch().term);
-        if let Some((_, mut search)) = hold.and_then(|hold| hold.search.take_if(|(id, _)| *id == read_id)) {
+        if let Some(mut search) = context.channels.get_repair_cursors_mut().take_search(self.get_leadership(), read_id)
+        {
             search.narrow_offsets(logical_time);
             self.continue_cursor_search(context, search);
         }
@@ -164,7 +136,8 @@ impl Group {
 
     /// Returns whether the last sweep has found no group that is further behind than this one is now.
     pub(in crate::group) fn is_limiting_repair_cursors(&self, context: &ShardContext) -> bool {
-        let result = context.channels.sweep.find_result_after(MonotonicTime(0));
-        result.zip(self.find_safe_time(context)).is_some_and(|(result, own_time)| own_time <= result.safe_time)
+        let lowest_time = context.channels.get_repair_cursors().find_safe_time();
+        lowest_time
+            .is_some_and(|lowest_time| self.find_safe_time(context).is_some_and(|own_time| own_time <= lowest_time))
     }
 }
