@@ -285,10 +285,10 @@ class FaultCluster(ProcessCluster):
             if name in self.old_names:
                 self.change_release(name, False)
         self.old_names.clear()
-        assert self.get_status()["format_version"] == 5
+        assert self.get_status()["format_version"] == 6
         result = self.run_cluster_command("finalize-upgrade")
         assert not result.returncode, result.stderr
-        assert wait_until(lambda: self.get_status().get("format_version") == 6, 20), "format_version is not 6"
+        assert wait_until(lambda: self.get_status().get("format_version") == 7, 20), "format_version is not 7"
         print("finalized:", " ".join(result.stdout.split())[:200])
         self.require_settled()
         self.run_faults(["kill", "cut_racks", "reboot", "reboot_all", "move_group"], 8, max_duration_s=3)

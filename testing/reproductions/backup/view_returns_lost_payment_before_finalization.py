@@ -6,9 +6,6 @@ The steps are those of view_returns_lost_payment_after_gap.py, on a cluster of $
 Expected: the deltas 100 and 4. Duration: about 25 s.
 """
 
-import runpy
-import sys
-from pathlib import Path
+from support import run_variant
 
-sys.argv.append("--old-cluster")
-runpy.run_path(str(Path(__file__).with_name("view_returns_lost_payment_after_gap.py")))
+run_variant("view_returns_lost_payment_after_gap.py", "--old-cluster")

@@ -4,8 +4,8 @@ The script runs in its own mount namespace. A bind mount is the disk.
 
 Steps:
 1. Start 2 nodes of release 0.4.0 with 1 group. Add node 2, whose data is on a mounted disk, and move node 0's replica there.
-   With --control, node 2 then runs the current release once on that disk.
-2. Reboot node 2 into the current release. A payment arrives meanwhile. Start the node before the disk is mounted.
+2. Cut the power of node 2, send a payment, and migrate the cluster. With --control, node 2 then runs once on its disk.
+   Start node 2 before the disk is mounted.
 3. If it runs: wait until the group is paired, mount the disk, kill node 1, and append on node 2 alone.
 4. Restart both nodes with the disk mounted, and read the balance.
 
@@ -35,15 +35,18 @@ with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
         cluster.run_cluster_command("drain-node", 0)
         time.sleep(3)
         assert cluster.wait_until_paired(30), "the group is not paired after 30 s"
+        cluster.cut_power("node-2")
+        reply = cluster.append_payment(1, 1)
         cluster.migrate_cluster(stopped_node_id=2)
         if IS_CONTROL:
             cluster.start_node(2)
             time.sleep(3)
             assert cluster.wait_until_paired(30), "the migrated group is not paired after 30 s"
-        cluster.cut_power("node-2")
-        reply = cluster.append_payment(1, 1)
+            cluster.cut_power("node-2")
         subprocess.check_call(["umount", data_directory])
         cluster.start_node(2)
+        time.sleep(2)
+        cluster.run_cluster_command("finalize-upgrade", check=False)  # An empty node joins only after this.
         has_exited = wait_until(lambda: cluster.processes["node-2"].poll() is not None, 6)
         print(f"node 2 has exited on the bare mount point: {has_exited}")
         is_paired = not has_exited and cluster.wait_until_paired(30)

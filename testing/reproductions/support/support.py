@@ -235,12 +235,13 @@ class LocalCluster:
 
     def migrate_cluster(self):
         """Stops every process, migrates each node, and starts them with $TWINLOG."""
-        processes = self.read_cluster_file()["processes"]
         self.run_command("local", "down")
-        self.binary = TWINLOG
-        for process in processes:
+        self.binary, cluster_file = TWINLOG, self.read_cluster_file()
+        for process in cluster_file["processes"]:
+            process["command"][0] = str(TWINLOG)
             if process["name"].startswith("node"):
                 subprocess.check_call([TWINLOG, "migrate", "--data-dir", process["data_dir"]])
+        (self.directory / "cluster.json").write_text(json.dumps(cluster_file))
         self.run_command("local", "up", "--detach")
         self.run_command("cluster", "status", "--wait-paired", "30s")
 
@@ -467,10 +468,11 @@ class ProcessCluster:
 
     def migrate_nodes(self):
         """Stops every process, and migrates each node. Returns the IDs of those nodes."""
-        node_ids = [int(name.removeprefix("node-")) for name in self.processes if name.startswith("node-")]
-        for name in sorted(self.processes):
-            self.processes[name].terminate()
-            self.processes[name].wait(60)
+        node_ids = range(len(self.endpoints))
+        # No node may notice that its peer has stopped, and commit alone.
+        for process in self.processes.values():
+            process.send_signal(signal.SIGSTOP)
+        for name in list(self.processes):
             self.stop_process(name)
         for node_id in node_ids:
             subprocess.check_call([TWINLOG, "migrate", "--data-dir", self.directory / f"node-{node_id}"])

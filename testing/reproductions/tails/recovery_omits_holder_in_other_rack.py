@@ -1,4 +1,4 @@
-# Covered by: silent_nodes_of_the_other_rack_count_as_holders_from_format_version_6
+# Covered by: silent_nodes_of_the_other_rack_count_as_holders
 """A forced recovery drops `tail_protected` transfers that a stopped former holder in the other rack has on its disk.
 
 Steps, on 8 nodes with 4 groups. A backfill is limited to 1 KiB/s:

@@ -38,6 +38,8 @@ with FaultCluster(binary=find_binary("TWINLOG_0_4")) as cluster:
         cluster.cut_power("node-0")
         subprocess.check_call(["umount", data_directory])
         cluster.start_node(0)
+        time.sleep(2)
+        cluster.run_cluster_command("finalize-upgrade", check=False)  # An empty node joins only after this.
         has_exited = wait_until(lambda: cluster.processes["node-0"].poll() is not None, 6)
         print(f"node 0 has exited on the bare mount point: {has_exited}")
         is_paired = not has_exited and cluster.wait_until_paired(30)
