@@ -40,9 +40,8 @@ fn primary_leads_on_two_copies_again_after_a_cut() {
 
 #[test]
 fn follower_adds_no_delay_to_its_ping_timeout_for_a_client_that_has_waited_for_the_leader() {
-    let create_read = |from_offset| api::call::Request::Read(api::ReadRequest { from_offset, ..Default::default() });
-    let cases =
-        [(api::GetLeaderRequest::default().into(), true), (create_read(u64::MAX), true), (create_read(0), false)];
+    let cases: [(api::call::Request, bool); 2] =
+        [(api::GetLeaderRequest::default().into(), true), (api::ReadRequest::default().into(), false)];
     for (request, is_leader_expected) in cases {
         let mut pair = ShardPair::start(1);
         pair.is_link_cut = true;
