@@ -164,6 +164,12 @@ impl Group {
         };
     }
 
+    /// Returns for how long the group has failed its attempts or left them unanswered, if it has a call.
+    pub fn get_stall_duration_ms(&self, now_ms: u64) -> Option<u64> {
+        let has_call = self.in_flight_count + self.waiting_calls.get_count() > 0;
+        self.stall_start_ms.filter(|_| has_call).map(|start_ms| now_ms - start_ms)
+    }
+
     /// Raises the limit of the window so that one more call can be sent.
     pub fn reopen_window(&mut self) {
         let min_limit = self.in_flight_count + 1;
@@ -285,7 +291,8 @@ impl Dispatcher {
         // A transfer that waits for its credits occupies both windows, although the node has no work with it.
         let is_node_window_short =
             || self.links.get(&state.target_node_id).is_some_and(|link| link.congestion.is_window_short());
-        let may_wait = call.credit_wait_ms > 0 && !state.is_window_short() && !is_node_window_short();
+        let may_wait =
+            call.credit_wait_ms > 0 && !self.memory.is_short() && !state.is_window_short() && !is_node_window_short();
         let credit_wait_ms = if may_wait { call.credit_wait_ms } else { 0 };
         if let Some(append) = call.get_append_mut() {
             append.credit_wait_ms = credit_wait_ms;

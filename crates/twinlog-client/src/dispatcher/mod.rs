@@ -13,6 +13,7 @@ mod health;
 mod hedge_limits;
 mod hedging;
 mod link;
+mod memory;
 mod producer;
 mod producer_replacement;
 mod receive_gaps;
@@ -37,6 +38,7 @@ use group::Group;
 use hedge_limits::HedgeLimits;
 pub use link::ConnectionRequest;
 use link::Link;
+use memory::CallMemory;
 use receive_gaps::ReceiveGaps;
 use takeover::Takeovers;
 use timers::Timer;
@@ -107,6 +109,7 @@ pub struct Dispatcher {
     groups: Vec<Group>,
     /// By node ID or gateway ID.
     links: HashMap<u32, Link>,
+    memory: CallMemory,
     takeovers: Takeovers,
     timers: BTreeSet<(u64, Timer)>,
     /// The time at which the driver next calls `handle_timers`.
@@ -139,6 +142,7 @@ impl Dispatcher {
             first_unswept_id: None,
             groups: Vec::new(),
             links: HashMap::default(),
+            memory: CallMemory::new(config.max_pending_bytes),
             takeovers: Takeovers::default(),
             timers: BTreeSet::new(),
             wake_time_ms: u64::MAX,
@@ -214,7 +218,9 @@ impl Dispatcher {
         let Submission { node_id, mut request, timeout, is_idle_timeout, reserved_bytes, callback } = submission;
         let kind = match node_id {
             Some(node_id) => self.check_direct_call(node_id, &request).map(|()| CallKind::Direct),
-            None => self.check_routed_call(&request).map(CallKind::Routed),
+            None => self.check_routed_call(&request).and_then(|group| {
+                self.check_stalled_call_limit(group, convert_to_ms(timeout)).map(|()| CallKind::Routed(group))
+            }),
         };
         let kind = match kind {
             Ok(kind) => kind,
@@ -272,6 +278,7 @@ impl Dispatcher {
 
     fn insert_call(&mut self, call_id: CallId, call: Box<PendingCall>) {
         let deadline_ms = call.deadline_ms;
+        self.memory.pending_bytes += call.reserved_bytes as usize;
         self.calls.insert(call_id, call);
         self.watch_new_call(call_id, deadline_ms);
     }
@@ -290,6 +297,7 @@ impl Dispatcher {
             CallKind::Probe { group, node_id } => self.handle_probe_result(group, node_id, &result),
             CallKind::Direct => {}
         }
+        self.memory.pending_bytes -= call.reserved_bytes as usize;
         self.effects.released_bytes += call.reserved_bytes as usize;
         self.effects.completions.extend(call.callback.map(|callback| (callback, result)));
     }

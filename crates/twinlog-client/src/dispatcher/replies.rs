@@ -135,6 +135,7 @@ impl Dispatcher {
         let is_newer = state.observe_header(header).is_gt();
         if node_id == state.target_node_id {
             state.record_progress(self.now_ms, stall_ms);
+            self.memory.progress_time_ms = Some(self.now_ms);
             state.unreachable_leader_id.take_if(|_| header.leader_node_id == node_id);
             self.links.entry(node_id).or_default().health.set_isolated(false);
             self.reset_hedge_delay(group);

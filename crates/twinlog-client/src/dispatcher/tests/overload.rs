@@ -272,3 +272,32 @@ fn search_for_a_leader_waits_for_credits_only_without_other_calls() {
         assert!(matches!(client.get_result(index), Some(CallResult::Append(_))), "transfer_count {transfer_count}");
     }
 }
+
+/// Submits 100 calls of `create_request` per second for 10 s, each with 1 byte of a limit of 300. `NODE_A` answers only
+/// group 1 and transfers without a wait, and `NODE_B` nothing. Returns the most calls that were pending.
+fn measure_pending_calls(create_request: fn() -> AppendRequest, has_other_calls: bool) -> usize {
+    let mut client = TestClient::with_config(&ClientConfig { max_pending_bytes: 300, ..ClientConfig::default() });
+    let mut max_count = 0;
+    for _ in 0..1000 {
+        client.submit(create_request());
+        let other_index = has_other_calls.then(|| client.submit(create_append(1)));
+        for call in client.receive_calls(NODE_A) {
+            let append = get_append(&call);
+            if append.group == Some(1) || (append.transfer.is_some() && append.credit_wait_ms == 0) {
+                client.send_reply(NODE_A, &call, create_success(NODE_A, 1));
+            }
+        }
+        assert!(other_index.is_none_or(|index| client.get_result(index) == Some(create_success(NODE_A, 1))));
+        max_count = client.results.lock().unwrap().iter().filter(|result| result.is_none()).count().max(max_count);
+        client.advance_time(10);
+    }
+    max_count
+}
+
+#[test]
+fn stalled_group_and_waits_for_credits_leave_half_of_the_memory_to_other_groups() {
+    assert_eq!(measure_pending_calls(|| create_append(0), true), 151);
+    assert_eq!(measure_pending_calls(|| create_waiting_transfer(0), false), 150);
+    // In an outage of all groups, the calls wait for their timeouts.
+    assert!(measure_pending_calls(|| create_append(0), false) > 300);
+}
