@@ -96,9 +96,10 @@ impl Health {
         self.slowness.take_if(|_| delay_ms < overdue_ms + self.min_round_trip_ms.unwrap_or(0));
     }
 
-    /// Returns `None` unless the node has been slow for longer than a failover.
+    /// Returns `None` unless the node has been slow for longer than a failover, and has sent something meanwhile.
     fn get_check_interval_ms(&self, now_ms: u64) -> Option<u64> {
-        let duration_ms = now_ms - self.slowness.as_ref()?.start_ms;
+        let duration_ms =
+            now_ms - self.slowness.as_ref().filter(|slowness| self.contact_time_ms > Some(slowness.start_ms))?.start_ms;
         (duration_ms > FAILOVER_DURATION_MS).then(|| (duration_ms / 2).min(MAX_CHECK_INTERVAL_MS))
     }
 

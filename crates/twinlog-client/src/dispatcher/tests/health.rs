@@ -267,3 +267,18 @@ fn client_with_few_calls_does_not_multiply_its_load_on_a_slow_cluster() {
     let overheads = [30, 100, 400, 1500].map(measure_overhead_of_slow_cluster);
     assert!(overheads[0] == 0.0 && overheads.iter().all(|overhead| *overhead < 0.5), "{overheads:?}");
 }
+
+#[test]
+fn probes_about_a_node_that_has_sent_nothing_do_not_become_rarer() {
+    let mut client = TestClient::new();
+    // The ping waits behind the large batch, so it does not time out.
+    client.submit(AppendRequest { records: vec![NewRecord::put("", vec![0; 1_000_000])], ..create_append(0) });
+    client.receive_one_call(NODE_A);
+    client.silent_nodes.insert(NODE_A);
+    client.advance_time(800);
+    let probe = client.receive_one_call(NODE_B);
+    client.send_reply(NODE_B, &probe, create_redirect(NODE_A));
+    client.submit(create_append(1));
+    client.advance_time(100);
+    assert_eq!(client.receive_calls(NODE_B).len(), 2, "one probe for each group");
+}
