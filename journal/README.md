@@ -124,6 +124,7 @@ One file for each design decision, with the options that were tried and their fi
 ## Cluster operations and scale
 
 - [Where the time goes at full size, in 0.6.0](cluster/full-size-0.6.md)
+- [The same during the work on 0.7.0](cluster/full-size-0.7.md)
 - [Runs on separate machines](cluster/separate-machines.md)
 - [All leaders in one rack](cluster/leader-rack.md)
 - [Logging and checking replicas in production](cluster/event-log.md)
