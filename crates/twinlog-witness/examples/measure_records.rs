@@ -11,7 +11,10 @@ use std::{
 
 use clap::{Parser, ValueEnum};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::{
+    runtime::{Builder, Handle},
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
 use twinlog_consensus::{
     BootId, MonotonicTime, NodeId, ProcessId, RecordContext, RecordOutput, RecordRequest, RecordState, ReplicaId,
     RollbackGuard, StorageId, StoreId,
@@ -40,6 +43,7 @@ struct Arguments {
     /// Start the first step at this Unix time, so that several machines offer their load together
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
+    /// The threads of the clients. One makes about 30,000 calls per second
     #[arg(long, default_value = "8")]
     threads: std::num::NonZeroUsize,
     /// Also print the CPU time per call of these processes of this machine, and the machine's TCP segments per call
@@ -75,6 +79,7 @@ struct Client {
     witness: Witness,
     guard: RollbackGuard,
     origin: Instant,
+    runtime: Handle,
 }
 
 #[derive(Default)]
@@ -85,6 +90,19 @@ struct StepResult {
 }
 
 impl Client {
+    /// Writes the record of `guard`, and waits until a relay is in use if `config` has any.
+    async fn start(config: WitnessConfig, network: Network, guard: RollbackGuard) -> Result<Self, String> {
+        let witness = config.connect(&network).map_err(|error| error.to_string())?;
+        tokio::spawn(witness.clone().maintain_relay_connection());
+        let mut client = Self { witness, guard, origin: Instant::now(), runtime: Handle::current() };
+        let is_ready = |client: &Self, _| {
+            client.guard.get_confirmed_counter() > 0 && (config.relays.is_empty() || client.witness.is_relay_in_use())
+        };
+        let setup = timeout_at(Instant::now() + SETUP_TIMEOUT, client.run_guard(None, is_ready)).await;
+        setup.map_err(|_| format!("the store or its relays have not answered within {SETUP_TIMEOUT:?}"))??;
+        Ok(client)
+    }
+
     /// Runs the guard with Poisson arrivals of `kind` until `is_done`, so that the guard verifies every reading.
     async fn run_guard(
         &mut self,
@@ -223,21 +241,24 @@ async fn create_clients(arguments: &Arguments) -> Result<Vec<Client>, Box<dyn Er
     let (schedule, store_id) = (config.get_record_schedule(), StoreId(rand::random()));
     let node_count = arguments.cluster_nodes.unwrap_or(2 * arguments.nodes as usize);
     config.connect(&network)?.create_identities([store_id].into_iter()).await?;
-    let create_client = async |node_id| {
+    let runtimes = (0..arguments.threads.get()).map(|_| start_runtime()).collect::<Result<Vec<_>, _>>()?;
+    let create_client = |node_id: u32| {
         let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(rand::random()) };
         let process_id = ProcessId { replica_id, boot_id: BootId(rand::random()) };
         let guard =
             RollbackGuard::new(schedule.create_config(process_id, store_id, node_count), RecordState::default(), true);
-        let mut client = Client { witness: config.connect(&network)?, guard, origin: Instant::now() };
-        tokio::spawn(client.witness.clone().maintain_relay_connection());
-        let is_ready = |client: &Client, _| {
-            client.guard.get_confirmed_counter() > 0 && (config.relays.is_empty() || client.witness.is_relay_in_use())
-        };
-        let setup = timeout_at(Instant::now() + SETUP_TIMEOUT, client.run_guard(None, is_ready)).await;
-        setup.map_err(|_| format!("the store or its relays have not answered within {SETUP_TIMEOUT:?}"))??;
-        Ok::<_, Box<dyn Error>>(client)
+        runtimes[node_id as usize % runtimes.len()].spawn(Client::start(config.clone(), network.clone(), guard))
     };
-    stream::iter(0..arguments.nodes).map(create_client).buffered(64).try_collect().await
+    let results: Vec<_> = stream::iter(0..arguments.nodes).map(create_client).buffered(64).try_collect().await?;
+    Ok(results.into_iter().collect::<Result<_, _>>()?)
+}
+
+/// Each thread has its own runtime, because shared timers and a shared poll of the sockets would limit the load.
+fn start_runtime() -> std::io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
 }
 
 async fn run_steps(arguments: Arguments) -> Result<(), Box<dyn Error>> {
@@ -250,7 +271,8 @@ async fn run_steps(arguments: Arguments) -> Result<(), Box<dyn Error>> {
         let interval = Duration::from_secs(arguments.nodes.into()) / rate;
         let (end_time, start_counters) =
             (Instant::now() + Duration::from_secs(arguments.seconds), read_counters(&arguments.observe)?);
-        let tasks = clients.drain(..).map(|client| tokio::spawn(client.run_step(kind, interval, end_time)));
+        let tasks =
+            clients.drain(..).map(|client| client.runtime.clone().spawn(client.run_step(kind, interval, end_time)));
         let mut total = StepResult::default();
         for result in try_join_all(tasks).await? {
             let (client, result) = result?;
@@ -282,7 +304,5 @@ async fn run_steps(arguments: Arguments) -> Result<(), Box<dyn Error>> {
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments = Arguments::parse();
     raise_open_file_limit();
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(arguments.threads.get()).enable_all().build()?;
-    runtime.block_on(run_steps(arguments))
+    Builder::new_current_thread().enable_all().build()?.block_on(run_steps(arguments))
 }

@@ -26,10 +26,7 @@ pub use holders::{FIRST_HOLDER, HolderNode};
 pub use network::{Delivery, Envelope, Payload};
 pub use node::{Disk, Node};
 pub use random_walk::{check_random_walk, check_random_walks};
-pub use record::{
-    RecordScenario, check_record_scenario, list_batched_read_scenarios, list_long_record_scenarios,
-    list_short_record_scenarios,
-};
+pub use record::{RecordScenario, check_record_scenario, list_long_record_scenarios, list_short_record_scenarios};
 pub use scenario::{Counterexample, Scenario, Statistics};
 pub use store::{Call, Store};
 pub use world::World;

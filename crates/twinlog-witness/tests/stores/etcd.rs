@@ -29,8 +29,13 @@ async fn is_large_write_refused(witness: &Witness) -> bool {
 #[tokio::test]
 #[ignore = "needs etcd"]
 async fn etcd_conforms() {
-    let cluster = EtcdCluster::start(3, None).await;
-    conformance::run_suite_on_backend(cluster.config.clone()).await;
+    let directory = tempfile::TempDir::new().unwrap();
+    let authority = CertificateAuthority::create(directory.path(), 1).unwrap();
+    // TLS selects another encoding of the writes.
+    for tls in [None, Some(issue_certificate(&authority, "etcd", Role::Node))] {
+        let cluster = EtcdCluster::start(3, tls).await;
+        conformance::run_suite_on_backend(cluster.config.clone()).await;
+    }
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ mod world;
 
 use stateright::{Checker, Model, Property};
 
-pub use self::scenarios::{list_batched_read_scenarios, list_long_record_scenarios, list_short_record_scenarios};
+pub use self::scenarios::{list_long_record_scenarios, list_short_record_scenarios};
 use self::world::{RecordAction, RecordBudget, RecordWorld};
 use crate::{Counterexample, Statistics};
 

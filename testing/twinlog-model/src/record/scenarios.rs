@@ -36,18 +36,6 @@ pub fn list_short_record_scenarios() -> Vec<RecordScenario> {
     ]
 }
 
-/// Returns one scenario without and with the mutation "a reply from an earlier transaction". Only the second has a violation.
-pub fn list_batched_read_scenarios() -> [RecordScenario; 2] {
-    [
-        RecordScenario::new("solo-reads", 2, &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 1), (Read, 2)]),
-        RecordScenario::new(
-            "earlier-read",
-            2,
-            &[(Snapshot, 1), (MemoryCopy, 1), (Entry, 1), (Read, 2), (EarlierRead, 1)],
-        ),
-    ]
-}
-
 /// Returns the scenarios that take seconds to minutes each.
 pub fn list_long_record_scenarios() -> Vec<RecordScenario> {
     vec![

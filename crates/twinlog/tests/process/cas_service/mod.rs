@@ -139,14 +139,18 @@ async fn snapshots_pass_between_the_releases() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn relay_reports_its_probes_and_a_store_that_is_down() {
+async fn relay_reports_its_reads_and_a_store_that_is_down() {
     let setup = twinlog_tools::local::ClusterSetup { witness_relays: 1, ..Default::default() };
     let cluster = crate::support::TestCluster::start_with_options(&crate::support::create_options(2, 1, setup)).await;
     let address = cluster.get_layout().processes.last().unwrap().metrics_address.clone().unwrap();
     let alert_words =
         include_str!("../../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
     let mut expected_texts: Vec<_> = alert_words.filter(|word| word.starts_with("twinlog_relay_")).collect();
-    expected_texts.extend(["twinlog_relay_ready 1", "twinlog_relay_probes_total", "twinlog_relay_store_probes_total"]);
+    expected_texts.extend([
+        "twinlog_relay_ready 1",
+        "twinlog_relay_record_reads_total",
+        "twinlog_relay_record_read_batches_total",
+    ]);
     wait_for_page(&address, "/metrics", &expected_texts).await;
     cluster.inject("kill --target store").await;
     wait_for_page(&address, "/readyz", &["503", "Connection refused"]).await;

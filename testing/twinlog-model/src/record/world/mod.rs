@@ -3,6 +3,8 @@
 mod liveness;
 mod properties;
 mod solo_leader;
+#[cfg(test)]
+mod tests;
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -47,12 +49,6 @@ pub enum RecordAction {
         call: usize,
         write_count: usize,
     },
-    /// A mutation of a relay or of the CAS service: it answers the probe at index `call` from the transaction that has
-    /// executed the read at index `earlier_call`, which may have started before that probe was sent.
-    AnswerFromEarlierRead {
-        call: usize,
-        earlier_call: usize,
-    },
     /// A proxy sends the write at this index a second time.
     RepeatWrite(usize),
     /// The call stays in flight, so it can still land and be answered.
@@ -88,7 +84,6 @@ pub enum RecordBudget {
     Read,
     CallTimeout,
     CachedReply,
-    EarlierRead,
     RepeatedWrite,
     Restart,
     Snapshot,
@@ -117,7 +112,6 @@ impl RecordAction {
             Self::StartRead(_) => RecordBudget::Read,
             Self::TimeOutCall(_) => RecordBudget::CallTimeout,
             Self::AnswerFromCache { .. } => RecordBudget::CachedReply,
-            Self::AnswerFromEarlierRead { .. } => RecordBudget::EarlierRead,
             Self::RepeatWrite(_) => RecordBudget::RepeatedWrite,
             Self::Restart { .. } => RecordBudget::Restart,
             Self::TakeSnapshot => RecordBudget::Snapshot,
@@ -244,10 +238,6 @@ impl RecordWorld {
                 let write_counts = 0..self.stores[call.call_id.key.store_id.0 as usize].writes.len();
                 actions.extend(write_counts.map(|write_count| AnswerFromCache { call: index, write_count }));
                 actions.extend(call.is_write().then_some(RepeatWrite(index)));
-                for (earlier_call, other) in self.calls.iter().enumerate() {
-                    let can_share = call.call_id.is_probe() && other.call_id.is_probe() && other.outcome.is_some();
-                    actions.extend(can_share.then_some(AnswerFromEarlierRead { call: index, earlier_call }));
-                }
             }
         }
         for (index, machine) in self.machines.iter().enumerate() {
@@ -322,9 +312,6 @@ impl RecordWorld {
             RecordAction::ExecuteCall(index) => self.execute_call(index),
             RecordAction::DeliverReply(index) => return self.deliver_reply(index).map(drop),
             RecordAction::AnswerFromCache { call, write_count } => self.answer_from_cache(call, write_count),
-            RecordAction::AnswerFromEarlierRead { call, earlier_call } => {
-                self.calls[call].outcome = self.calls[earlier_call].outcome.clone();
-            }
             RecordAction::RepeatWrite(index) => self.repeat_write(index),
             RecordAction::UpdateMetadata(index) => self.update_metadata(index),
             RecordAction::SendBatch(index) => {
