@@ -90,7 +90,7 @@ The rows for clones and for the forced recovery come from reading the code. T9's
 ## What the checks found
 
 - `bypass-memory-revert` found [a divergence](../bugs/deposed-survivor-keeps-reverted-entry.md) that any takeover had.
-- One of 150,000 walks found a stall without a bypass, after two restores of the holder. `group_elects_a_leader_after_its_holder_has_started_on_an_old_copy_and_then_on_a_current_one` is its expected failure.
+- One of 150,000 walks found a stall without a bypass, after two restores of the holder. The survivor had found the tail old, but still contested each election, and its terms voided the votes of its peer. It no longer does, and 300,000 walks then passed.
 - The model's probe is always available, so only scripted tests show that a commit waits for a probe or an echo.
 - A copy of H's memory runs only after a record has shown it, which is the pair's limit. A revert of B's memory is not modelled.
 - The nine mutations of B1 to B5 each fail a scripted test.

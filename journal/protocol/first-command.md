@@ -30,7 +30,32 @@ Unless something outside A and H has changed between that write's arrival and it
   S3 and an explicit `probe_budget` keep their spacing, since they pay for each request.
 - The gate has one call of each purpose in flight. Only the confirmation of the first command's own write ends it.
 - **One wait remains:** the node's write in flight. [Pipelining](pipelined-record.md) would open a window.
-- The four writes per period of a survivor with a tail stay, because they bound the window of a reverted survivor. They are most of the writes after a cut.
+- The four writes per period of a survivor with a tail stay, because they bound the window of a reverted survivor.
+
+## Result
+
+`twinlog-sim benchmark --leader-rack a`, a rack cut, one seed each, after the batching of record reads. Times are simulated ms. *Spaced* only disables `expedite_write`. *No gate* is unsafe, and shows the most that any design could gain.
+The takeover phase is about the first second, and one copy the 0.5 to 1 s after it.
+
+| Run | Variant | Stall | One copy: p50 / p99 | Survivors' record writes: takeover + one copy |
+|---|---|---|---|---|
+| 600 nodes, 5,000/s, etcd | Spaced | 777 | 11.6 / 118 | 1,302 + 915 |
+| | **Built** | 783 | 11.8 / 43 | 1,434 + 935 |
+| | No gate | 723 | 9.2 / 39 | 618 + 445 |
+| The same, CAS service | Spaced | 145 | 7.7 / 18.6 | 2,858 + 1,607 |
+| | **Built** | 139 | 7.7 / 18.7 | 2,822 + 1,629 |
+| | No gate | 139 | 7.3 / 17.5 | 1,199 + 1,190 |
+| 600 nodes, 150,000/s, etcd | Spaced | 816 | 47 / 136 | 847 + 262 |
+| | **Built** | 820 | 41 / 124 | 919 + 279 |
+| | No gate | 767 | 57 / 156 | 628 + 149 |
+| 2,000 nodes, 20,000/s, CAS service | Spaced | 821 | 31 / 100 | 5,956 + 4,645 |
+| | **Built** | 822 | 29 / 93 | 6,029 + 4,741 |
+| | No gate | 763 | 16 / 84 | 2,505 + 1,000 |
+
+- The spacing mattered only on etcd with spare capacity, where p99 is now within a tenth of the limit. In the other slow runs the store is saturated, and the gate costs 7% of the stall.
+- **The number of writes did not fall.** It is one per group that is idle at its fence, less those that share one. At the user's rate most groups have a waiting write, and the gate adds 300 writes.
+- At 2,000 nodes with 0.5 writes per group and second, those writes saturate the CAS service for the first seconds. Over 8 s on one copy, p50 was 9.1 against 7.6 healthy, and p99 96. Cheaper record writes in the store are the next step there.
+- The overlap of a tail's calls was not measured by itself, because that benchmark has no reads and no seals. The simulated store does not defer periodic writes, behind which a first command can wait for 20 ms while nothing else writes.
 
 ## Where features meet
 

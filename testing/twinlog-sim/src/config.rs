@@ -62,6 +62,8 @@ pub struct SimulationConfig {
     pub returns_conflicting_value: bool,
     /// The least time for which a claim holds off the other rack, as on S3.
     pub min_claim_timeout: Duration,
+    /// The least time between two record writes of a node that wait for the call spacing, as in a large cluster.
+    pub min_call_spacing: Duration,
     pub relay_count: u32,
 }
 
@@ -97,6 +99,7 @@ impl SimulationConfig {
             disk_latency: Duration::from_micros(500),
             returns_conflicting_value: true,
             min_claim_timeout: Duration::ZERO,
+            min_call_spacing: Duration::ZERO,
             relay_count: 0,
         }
     }

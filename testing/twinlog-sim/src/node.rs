@@ -13,7 +13,7 @@ use twinlog_shard::{ConnectionKind, Input, MAX_FRAME_BYTES, Output, Shard, Shard
 use twinlog_storage::{
     DiskImage, DiskStatus, NodeFile, OpenError, OpenOptions, Recovery, SimulatedFileSystem, Storage,
 };
-use twinlog_witness::SchedulerConfig;
+use twinlog_witness::{RecordSchedule, SchedulerConfig};
 
 use crate::{
     Fault, Simulation, Target, Violation,
@@ -230,7 +230,10 @@ impl Simulation {
                 ..witness.get_scheduler_config()
             },
             probe_config: witness.get_probe_config(),
-            record_schedule: witness.get_record_schedule(),
+            record_schedule: RecordSchedule {
+                min_call_spacing: self.config.min_call_spacing,
+                ..witness.get_record_schedule()
+            },
             process_id,
             random_seed: self.random.random(),
             metadata: Arc::clone(&self.metadata_versions[&metadata_version]),

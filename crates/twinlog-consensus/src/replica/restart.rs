@@ -151,7 +151,9 @@ impl Replica {
 
     pub(super) fn is_qualified_for_peer_vote(&self) -> bool {
         let register = self.witness.get_last_register();
-        let is_admitted = || register.map_or(self.owns_former_tails(), |register| self.is_admitted_by(register));
+        // The terms of a candidate that its tail rules out would void each witness vote of its peer.
+        let is_electable = |register| self.is_admitted_by(register) && !self.has_found_tail_old(register);
+        let is_admitted = || register.map_or(self.owns_former_tails(), is_electable);
         self.may_support_winner(self.get_replica_id(), self.log.get_last_position().epoch)
             && (!self.needs_witness_vote() || is_admitted())
             && self.hard_state.verification != Verification::RolledBack

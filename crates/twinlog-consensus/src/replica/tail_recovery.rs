@@ -256,6 +256,12 @@ impl Replica {
             && self.find_appended_tail(register).is_none_or(|(_, result)| result == TailCheckResult::RolledBack)
     }
 
+    /// Returns whether the holder has answered this campaign that the tail which `register` names is old.
+    pub(super) fn has_found_tail_old(&self, register: &Register) -> bool {
+        self.is_judged_by_tail(register)
+            && self.find_appended_tail(register).is_some_and(|(_, result)| result == TailCheckResult::RolledBack)
+    }
+
     /// Returns whether the replica is verified, and no tail can contradict that. A restart marker may be a copy too.
     pub(super) fn is_verified_without_tail(&self, register: &Register) -> bool {
         self.hard_state.verification == Verification::Verified && !self.is_judged_by_tail(register)

@@ -403,9 +403,8 @@ fn reverted_survivor_that_a_takeover_deposes_replaces_its_unconfirmed_entry() {
     group.assert_paired(B);
 }
 
-/// The survivor keeps the first reply for its whole campaign, and its terms void each vote of the peer.
+/// The survivor keeps the first reply for its whole campaign, so only the peer can be elected.
 #[test]
-#[ignore = "expected failure: a candidate asks its holder only once"]
 fn group_elects_a_leader_after_its_holder_has_started_on_an_old_copy_and_then_on_a_current_one() {
     let mut group = TestGroup::start_with_holders(2, Repair);
     group.run(Action::Fence(A));

@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::{CommitMode, Replica, TailCheckResult};
+use twinlog_proto::v1::{AppendRequest, NewRecord, call::Request, call_reply::Result as CallResult};
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
@@ -189,4 +190,31 @@ fn unreadable_tail_supports_a_survivor_that_restarts_before_its_next_fence() -> 
 #[test]
 fn holder_answers_the_peer_of_a_retired_leader() -> TestResult {
     twinlog_sim::run_seed(744_917).map(drop)
+}
+
+/// Each leader of rack-a needs a write of its own record for its epoch (T2), and one of its holder's for its first command (T9).
+#[test]
+fn first_writes_after_a_cut_do_not_wait_for_the_call_spacing() -> TestResult {
+    const GROUP_COUNT: u32 = 24;
+    let min_call_spacing = SECOND * 2 / 5;
+    let config = SimulationConfig { request_rate: 0.0, min_call_spacing, ..SimulationConfig::new(0, 6, GROUP_COUNT) };
+    let mut simulation = start_cluster(config)?;
+    simulation.start_fault(RACK_CUT);
+    let find_survivor = |simulation: &Simulation, group| {
+        let get_mode = |node_id| simulation.get_replica(node_id, group).and_then(Replica::get_commit_mode);
+        (0..6).find(|node_id| get_mode(*node_id) == Some(CommitMode::Solo))
+    };
+    simulation.run_until("every group has fenced", SETTLE_TIMEOUT, |simulation| {
+        Ok((0..GROUP_COUNT).all(|group| find_survivor(simulation, group).is_some()))
+    })?;
+    for group in 0..GROUP_COUNT {
+        let (node_id, start_time) = (find_survivor(&simulation, group).unwrap(), simulation.get_time());
+        let request =
+            AppendRequest { group: Some(group), generation: 1, ..AppendRequest::new([NewRecord::put("key-0", "")]) };
+        let result = simulation.call_node(node_id, group, Request::Append(request))?;
+        assert!(matches!(result, Some(CallResult::Append(_))), "group {group}: {result:?}");
+        let latency = simulation.get_time() - start_time;
+        assert!(latency < min_call_spacing / 10, "group {group}: {latency:?}");
+    }
+    Ok(())
 }
