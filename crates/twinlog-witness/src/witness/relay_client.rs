@@ -31,8 +31,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKS_PER_SELECTION: u32 = 12;
 /// The delay before a node tries another relay.
 const SELECTION_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), CHECK_INTERVAL);
-/// A relay is slow if the store answers a call first that was sent this much later. A timeout would also blame the relay
-/// for a slow store, and all nodes would then add their own reads to its load.
+/// A relay is slow if the store has answered a call that was sent this much later, and as much time has passed again. A
+/// timeout would also blame the relay for a slow store, and all nodes would then add their own reads to its load. So would the
+/// first reply after a stall of the store, which ends both calls at once.
 const OVERTAKING_MARGIN: Duration = Duration::from_millis(30);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -103,13 +104,17 @@ impl RelayClient {
         let session = self.session.borrow().clone().ok_or(RelayFailure::Unusable)?;
         let (overtaking_time, mut answered_call_times) =
             (Instant::now() + self.overtaking_margin, self.answered_call_time.subscribe());
+        let wait_until_overtaken = async {
+            let _has_sender = answered_call_times.wait_for(|time| *time >= overtaking_time).await.is_ok();
+            sleep(self.overtaking_margin).await;
+        };
         let failure = tokio::select! {
             biased;
             result = self.send_read(&session, read) => match result {
                 Ok(reading) => return Ok(reading),
                 Err(_) => RelayFailure::Unusable,
             },
-            _ = answered_call_times.wait_for(|time| *time >= overtaking_time) => RelayFailure::Overtaken,
+            () = wait_until_overtaken => RelayFailure::Overtaken,
         };
         self.session.send_if_modified(|current| current.take_if(|current| Arc::ptr_eq(current, &session)).is_some());
         Err(failure)
@@ -176,7 +181,9 @@ impl RelayClient {
         }
         let probe_store_later = async {
             sleep(self.overtaking_margin).await;
-            store.probe().await
+            store.probe().await?;
+            sleep(self.overtaking_margin).await;
+            Ok::<_, StoreError>(())
         };
         tokio::select! {
             biased;
