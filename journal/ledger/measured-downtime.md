@@ -28,6 +28,12 @@ Only those in bold were built.
 A node returns a peer's earlier period to it for two hours, so that a rolling reboot loses no time. An idle group with an unlogged downtime logs its next mark after a sixteenth of the shortest age.
 With the hourly one, a group that reboots more often would never age.
 
+## The wait after a reboot
+
+With that fix, four of six recorded histories with reboots still had an early start, each after a reboot of both replicas. Some of those consumers had started over a second after the nodes.
+A node had counted its time only from the first confirmation of its clock, which can wait for the witness and for the other rack. While the log has no timestamp from this process,
+its whole uptime now counts (`consumer_that_starts_while_rebooted_replicas_wait_repeats_no_record`).
+
 ## Holds
 
 A leader whose clock was 450 ms behind, which is tolerated, rebooted with a right one and led again. It counted the difference as elapsed, and a hold expired that much early.
@@ -40,7 +46,7 @@ The report also omits each earlier step forward of both racks, which would other
 
 - If all active replicas reboot, deletion by age is later by the time since the group's last entry. An idle group whose replicas both reboot every 10 s, with an age of 50 s, took more than twice that age.
 - About 10 bytes in each frame of a link's first 5 s.
-- A consumer still starts early if all active replicas reboot, if the rebooted one leads before it has heard from its peer, or after an unconfirmed mark.
+- A consumer still starts early if all active replicas reboot after its start, if the rebooted one leads before it has heard from its peer, or after an unconfirmed mark.
 
 ## Where features meet
 

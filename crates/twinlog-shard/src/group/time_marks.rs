@@ -77,7 +77,15 @@ impl Group {
     }
 
     fn compute_downtime_ms(&self, context: &ShardContext, time: GroupTime) -> i64 {
-        let (state, elapsed_ms) = (self.get_newest_state(context), self.get_time_since_mark_ms(context));
+        let (state, mut elapsed_ms) = (self.get_newest_state(context), self.get_time_since_mark_ms(context));
+        // After a reboot, a process can wait for long until it leads, or has a confirmed time.
+        if self.clock.are_timestamps_from_earlier_processes()
+            && let Some(reading) = state.get_time_marks().get_clock_reading().filter(|reading| !reading.stops_time)
+        {
+            let logged_ms = state.get_min_group_time_ms() - reading.time_ms;
+            elapsed_ms =
+                elapsed_ms.max(logged_ms.saturating_add(context.clock.measure_time_since_start_ms(context.now)));
+        }
         time.compute_downtime_ms(state, elapsed_ms, &context.clock, context.now, self.get_peer_node_id())
     }
 

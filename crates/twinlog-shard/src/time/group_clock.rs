@@ -20,6 +20,8 @@ pub(crate) struct GroupClock {
     own_mark: Option<(TimeMark, Term)>,
     /// The index of the last mark that this process has appended to the log, and the uptime in ms at that write.
     appended_mark: Option<(LogIndex, u64)>,
+    /// Whether this process has added an entry with a timestamp to the log.
+    has_new_timestamp: bool,
 }
 
 impl GroupClock {
@@ -34,6 +36,9 @@ impl GroupClock {
 
     /// Starts to measure the age of the last mark in `entries`, which replace the log from their first index on.
     pub fn record_appended_entries(&mut self, entries: &[Entry], uptime_ms: u64) {
+        let has_timestamp =
+            |command: Command<'_>| command.get_header().is_some() || matches!(command, Command::TimeMark(_));
+        self.has_new_timestamp = self.has_new_timestamp || entries.iter().filter_map(get_command).any(has_timestamp);
         if let Some(entry) = entries.iter().rfind(|entry| matches!(get_command(entry), Some(Command::TimeMark(_)))) {
             self.appended_mark = Some((entry.index, uptime_ms));
         } else {
@@ -43,13 +48,18 @@ impl GroupClock {
 
     /// Records that a snapshot replaces the log. It can have another mark at the index of the appended one.
     pub fn record_snapshot(&mut self) {
-        self.appended_mark = None;
+        (self.appended_mark, self.has_new_timestamp) = (None, true);
+    }
+
+    /// Returns whether every timestamp in the log precedes the start of this process.
+    pub fn are_timestamps_from_earlier_processes(&self) -> bool {
+        !self.has_new_timestamp
     }
 
     /// Records that this replica, the leader of `term`, has logged `mark` now.
     pub fn record_own_mark(&mut self, mark: TimeMark, term: Term, uptime_ms: u64) {
         self.observation = Some(Observation { mark, uptime_ms, own_term: Some(term) });
-        self.own_mark = Some((mark, term));
+        (self.own_mark, self.has_new_timestamp) = (Some((mark, term)), true);
         self.appended_mark = None;
     }
 

@@ -55,6 +55,8 @@ pub(crate) struct NodeClock {
     max_offset_ms: i64,
     /// The sum of the pauses that the uptime omits.
     skipped_ms: i64,
+    /// The uptime at which this process had opened its logs.
+    start_uptime_ms: u64,
     /// An echo of an earlier uptime has an unknown delay.
     min_echoed_uptime_ms: u64,
     own_origin_ms: i64,
@@ -100,6 +102,7 @@ impl NodeClock {
         let mut clock = Self {
             max_offset_ms: convert_to_ms(max_offset),
             skipped_ms: 0,
+            start_uptime_ms: 0,
             min_echoed_uptime_ms: 1,
             own_origin_ms: 0,
             peers: BTreeMap::new(),
@@ -121,6 +124,7 @@ impl NodeClock {
             saved_min_origin_ms: i64::MIN,
             own_offset_ms: 0,
         };
+        clock.start_uptime_ms = clock.get_uptime_ms(now);
         clock.own_origin_ms = clock.compute_origin_ms(now, now.unix_ms);
         clock.estimated_origin_ms = clock.own_origin_ms;
         if let Some(timestamp_ms) = stored_timestamp_ms {
@@ -197,6 +201,11 @@ impl NodeClock {
         let pauses = self.pauses_ms.iter().rev().take_while(|(uptime_ms, _)| *uptime_ms > start_ms);
         let confirmed_pauses = pauses.filter(|(uptime_ms, _)| *uptime_ms <= self.confirmed_uptime_ms);
         self.get_uptime_ms(now) - start_ms + confirmed_pauses.map(|(_, pause_ms)| pause_ms).sum::<u64>()
+    }
+
+    /// Returns the time that has certainly passed since this process had opened its logs.
+    pub fn measure_time_since_start_ms(&self, now: Now) -> u64 {
+        self.measure_time_since_ms(now, self.start_uptime_ms)
     }
 
     /// Returns the best estimate of the Unix time in ms.

@@ -126,6 +126,28 @@ fn late_start_is_found_across_a_step_during_a_reboot_of_both_replicas() {
 }
 
 #[test]
+fn consumer_that_starts_while_rebooted_replicas_wait_repeats_no_record() {
+    let mut pair = ShardPair::start(1);
+    pair.run_for(Duration::from_secs(5));
+    pair.start_call(LEADER, create_payment("old", 1));
+    pair.run_for(Duration::from_secs(5));
+    pair.is_link_cut = true;
+    pair.reboot_both_nodes();
+    pair.run_for(Duration::from_secs(1));
+    let start_ms = pair.get_monotonic_ms();
+    pair.run_for(Duration::from_secs(4));
+    pair.is_link_cut = false;
+    pair.replace_links();
+    pair.run_for(Duration::from_secs(2));
+    pair.start_call(LEADER, create_payment("new", 1));
+    let delay_ms = pair.get_monotonic_ms() - start_ms;
+    let Reply::ListCursors(status) = finish_call(&mut pair, api::ListCursorsRequest::default()) else { panic!() };
+    let request = api::ReadRequest { from_time: status.find_min_timestamp_ms(delay_ms, false), ..Default::default() };
+    let Reply::Read(page) = finish_call(&mut pair, request) else { panic!("the read has no page") };
+    assert_eq!(page.records[0].offset, 2);
+}
+
+#[test]
 fn successor_dates_the_records_whose_timestamps_are_in_the_future() {
     check_age_bound_of_successor(Duration::from_secs(15));
 }
