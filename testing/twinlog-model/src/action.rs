@@ -63,6 +63,8 @@ pub enum Action {
     /// Makes a solo leader read its register again.
     RecheckFence(NodeIndex),
     VerifyFence(NodeIndex),
+    /// Makes a leader that needs its peer read its register.
+    RefreshRegister(NodeIndex),
     /// Makes a follower take the next step of R7's write.
     RecordRejoin(NodeIndex),
     /// Compacts the node's log up to its commit index.
@@ -220,6 +222,7 @@ pub enum Budget {
     Read,
     Transfer,
     RecheckFence,
+    RegisterRefresh,
     FenceRenewal,
     Resignation,
     RejoinRecord,
@@ -296,6 +299,7 @@ impl Action {
             Self::AppendTimeMark(_) => Budget::TimeMark,
             Self::Read(_) => Budget::Read,
             Self::Transfer(_) => Budget::Transfer,
+            Self::RefreshRegister(_) => Budget::RegisterRefresh,
             Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
             Self::InvalidateDisk(..) | Self::Holder(_, HolderAction::InvalidateDisk(_)) => Budget::InvalidateDisk,
             Self::RecordRejoin(_) => Budget::RejoinRecord,

@@ -165,6 +165,9 @@ impl Scenario {
 pub fn list_short_scenarios() -> Vec<Scenario> {
     let without_tails = [
         Scenario::new("cut", PAIRED, &[(Fence, 1), (Campaign, 1)]).with_liveness(),
+        Scenario::new("lost-cut", PAIRED, &[(RegisterRefresh, 1), (Fence, 1), (Campaign, 1), (CallTimeout, 1)])
+            .with_instant_flush()
+            .with_liveness(),
         Scenario::new("duel", LEADERLESS, &[(Campaign, 2)]).with_instant_flush(),
         Scenario::new("reads", PAIRED, &[(Campaign, 1), (Fence, 1), (Read, 2)]).with_instant_flush(),
         Scenario::new("rejoin", PAIRED, &[(Fence, 2), (Pair, 1), (Append, 1), (CallTimeout, 1), (Deadline, 1)]),

@@ -97,6 +97,8 @@ impl World {
         actions.extend((mode == CommitMode::Solo).then_some(Action::RecheckFence(index)));
         actions.extend((mode == CommitMode::Solo).then_some(Action::RenewFence(index)));
         actions.extend((mode != CommitMode::Paired).then_some(Action::VerifyFence(index)));
+        actions
+            .extend(matches!(mode, CommitMode::Paired | CommitMode::Moving).then_some(Action::RefreshRegister(index)));
         actions.push(if status.is_transferring_leadership {
             Action::CancelTransfer(index)
         } else {

@@ -201,6 +201,7 @@ impl World {
             Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
             Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
             Action::RecordRejoin(node) => self.call_replica(node, Replica::record_rejoin),
+            Action::RefreshRegister(node) => self.call_replica(node, Replica::refresh_register),
             Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),
             Action::RecheckFence(node) => self.call_replica(node, |replica, context| {
                 replica.recheck_fence(context);

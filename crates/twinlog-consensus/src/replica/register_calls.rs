@@ -123,6 +123,18 @@ impl Replica {
         is_solo
     }
 
+    /// Makes a leader read its register, so that it steps down without a fence if its peer has been elected (R4).
+    pub fn refresh_register(&mut self, context: &mut Context) {
+        if self.is_leader() {
+            self.process_input(context, |replica, context| replica.read_register(context, false));
+        }
+    }
+
+    /// Returns whether the store has returned or accepted a value of the register at `time` or later.
+    pub fn has_observed_register_since(&self, time: MonotonicTime) -> bool {
+        self.witness.observed_at >= time
+    }
+
     /// Makes a leader commit and read nothing alone until it has read its register again, because a forced recovery of
     /// some group has happened (R12).
     pub fn verify_fence(&mut self, context: &mut Context) {

@@ -55,13 +55,13 @@ impl ShardContext {
         }
     }
 
-    /// Keeps one check in progress while a peer is suspected and calls on registers or on the record are unanswered or held.
+    /// Keeps one check in progress while a peer is suspected and calls on registers, the record or the claim are unanswered.
     fn update_contact_check(&mut self, unanswered_record_call_count: u8) {
         let (now, delay) = (self.now.monotonic, self.config.fence_timeout / 4);
         let previous_check = self.readiness.contact_check.take();
         let is_answering = self.witness.get_registers().is_store_answering(now, delay)
             && unanswered_record_call_count == 0
-            && !self.failure_monitor.are_register_calls_held(&self.peers);
+            && !self.failure_monitor.awaits_store(now, delay, &self.witness);
         if is_answering || !self.peers.has_suspected_peer() {
             return;
         }

@@ -158,8 +158,12 @@ impl PeerTable {
         item_length: usize,
         last_sequence: WriteSequence,
     ) {
+        let can_detect_cut = self.nodes.len() >= MIN_SILENT_PEER_COUNT;
         let Some(peer) = self.nodes.get_mut(&node_id) else { return };
         peer.detector.record_frame(now, config, report);
+        if can_detect_cut && peer.is_in_other_rack && item_length > 0 {
+            self.remote_traffic.record_frame(now, config, node_id);
+        }
         if let Some(link) = &mut peer.link {
             link.record_frame(report, item_length, last_sequence);
         }

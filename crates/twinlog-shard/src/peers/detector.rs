@@ -216,17 +216,16 @@ impl FailureDetector {
         self.report = report;
     }
 
-    /// Returns whether the ping has been unanswered for long enough to count as part of a rack cut. Without
-    /// `own_health`, no jitter prolongs that.
+    /// Returns whether the wait for the ping's answer, prolonged by `head_start`, is long enough to be part of a rack cut.
     pub fn has_reached_rack_timeout(
         &self,
         now: MonotonicTime,
         config: &ShardConfig,
-        own_health: Option<OwnHealth>,
+        own_health: OwnHealth,
+        head_start: Duration,
     ) -> bool {
-        let timeout = own_health
-            .map_or(get_rack_timeout(config), |health| self.get_ping_timeouts(now, config, health).rack_timeout);
-        self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeout)
+        let timeout = self.get_ping_timeouts(now, config, own_health).rack_timeout;
+        self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration + head_start >= timeout)
     }
 
     /// Returns by how much jitter and flaps can postpone the claim for a writer, if a cut of this link starts now.
@@ -269,7 +268,10 @@ impl FailureDetector {
         let (duration, cause) = self.find_worst_failure(now, config, own_health);
         self.update_history(now, config, duration >= config.fence_timeout);
         let timeouts = self.get_ping_timeouts(now, config, own_health);
-        if self.ping_timer.get_wait_duration(now, config).is_some_and(|duration| duration >= timeouts.peer_timeout) {
+        // The wait of a client counts only as far as the link has been silent too.
+        let client_wait = self.ping_timer.get_client_wait_duration(now, config).min(Some(self.get_silence(now)));
+        let wait_duration = self.ping_timer.get_wait_duration(now, config).max(client_wait);
+        if wait_duration.is_some_and(|duration| duration >= timeouts.peer_timeout) {
             self.ping_timeout.get_or_insert((now + timeouts.campaign_delay, FailureCause::Silence));
         }
 
@@ -296,10 +298,16 @@ impl FailureDetector {
             },
             duration,
             is_flapping: self.history.is_flapping(config),
-            ping: self.ping_timeout.map(|(campaign_time, _)| UnansweredPing {
+            ping: self.ping_timeout.map(|(campaign_time, ping_cause)| UnansweredPing {
                 is_fence_overdue: now >= campaign_time,
                 silence: self.get_silence(now),
-                timeouts,
+                // In a cut, the leader may detect the failure later than this node.
+                hedged_timeout: timeouts.peer_timeout
+                    + if ping_cause == FailureCause::RackCut {
+                        timeouts.campaign_delay
+                    } else {
+                        timeouts.hedged_campaign_delay
+                    },
             }),
         };
         self.failure = Some(failure);
@@ -332,15 +340,15 @@ impl FailureDetector {
     /// Returns when the detector must be updated next.
     pub fn get_next_deadline(&self, now: MonotonicTime, config: &ShardConfig) -> Option<MonotonicTime> {
         let check_time = self.ping_timer.get_check_time(now, config).filter(|_| self.is_timing_ping(now, config));
-        let campaign_time = self.failure.and_then(|failure| failure.ping).map(|UnansweredPing { timeouts, .. }| {
-            self.last_frame_at + timeouts.peer_timeout + timeouts.campaign_delay
-        });
+        let campaign_time =
+            self.failure.and_then(|failure| failure.ping).map(|ping| self.last_frame_at + ping.hedged_timeout);
         check_time.into_iter().chain(self.silence_deadline).chain(campaign_time.filter(|time| *time > now)).min()
     }
 
-    /// Returns the jitter of the link or of this node, whichever is larger.
+    /// Returns the largest jitter of the link, of this node and of the peer.
     pub fn get_jitter(&self, now: MonotonicTime, own_health: OwnHealth) -> Duration {
-        self.jitter.get_value(now).max(own_health.jitter.get_value(now))
+        let remote_jitter = Duration::from_millis(self.report.extension.jitter_ms.into());
+        self.jitter.get_value(now).max(own_health.jitter.get_value(now)).max(remote_jitter)
     }
 
     fn get_ping_timeouts(&self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) -> PingTimeouts {

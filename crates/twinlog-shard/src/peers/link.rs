@@ -161,8 +161,8 @@ impl Link {
     /// Outputs the assembled frames, or a heartbeat if a report is due.
     pub fn output_frames(&mut self, version: ClusterVersion, report: LinkReport, outputs: &mut Vec<Output>) {
         let mut report = LinkReport { flushed_bytes: self.flushed_bytes, ..report };
-        if let Some(RackNotice { is_takeover, hop_limit }) = self.unsent_notice.take() {
-            (report.extension.is_takeover_notice, report.extension.notice_hop_limit) = (is_takeover, hop_limit);
+        if let Some(notice) = self.unsent_notice.take() {
+            report.set_rack_notice(notice);
         }
         for mut buffer in self.full_buffers.drain(..) {
             finish_frame(&mut buffer, version, &report);

@@ -16,6 +16,7 @@ pub(crate) mod report;
 mod sending;
 mod short_connections;
 mod status;
+mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -27,6 +28,7 @@ use self::disk_state::DiskState;
 pub(crate) use self::failure_monitor::{FailureMonitor, MonitorIo};
 pub(crate) use self::link::Link;
 pub(crate) use self::sending::FrameIo;
+use self::traffic::RemoteTraffic;
 use crate::interface::{ConnectionKind, LinkId};
 
 /// With fewer connected peers in the other rack, a cut looks like the pause of one process.
@@ -99,6 +101,7 @@ pub(crate) struct PeerTable {
     /// Set if the needed nodes must be computed again.
     is_outdated: bool,
     disks: DiskState,
+    remote_traffic: RemoteTraffic,
 }
 
 impl PeerTable {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use twinlog_consensus::MonotonicTime;
 
 use crate::config::ShardConfig;
-use crate::policy::timeouts::get_ping_delay;
+use crate::policy::timeouts::{get_ping_delay, get_rack_timeout};
 
 /// The wait for the next frame of one peer.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +16,8 @@ pub(crate) struct PingTimer {
     ping_sent_at: Option<MonotonicTime>,
     /// Set if a missing answer should start the check for a rack cut.
     is_urgent: bool,
+    /// When a client first reported that it had found the peer silent too.
+    client_query_at: Option<MonotonicTime>,
 }
 
 impl PingTimer {
@@ -28,6 +30,15 @@ impl PingTimer {
     /// Starts the wait at `start_time`, unless it has started.
     pub fn expect_frame(&mut self, start_time: MonotonicTime) {
         self.expected_since.get_or_insert(start_time);
+    }
+
+    pub fn record_client_query(&mut self, now: MonotonicTime) {
+        self.client_query_at.get_or_insert(now);
+    }
+
+    /// Returns for how long the peer has answered neither a client nor the ping. A client asks after about the rack timeout.
+    pub fn get_client_wait_duration(&self, now: MonotonicTime, config: &ShardConfig) -> Option<Duration> {
+        Some(now.duration_since(self.client_query_at?.max(self.ping_sent_at?)) + get_rack_timeout(config))
     }
 
     pub fn is_urgent(&self) -> bool {

@@ -89,6 +89,15 @@ pub(crate) struct ReportExtension {
     pub notice_hop_limit: u32,
     #[prost(bool, tag = "41")]
     pub is_takeover_notice: bool,
+    /// Set if the other rack has the claim. Release 0.6 takes such a notice for one of a silence.
+    #[prost(bool, optional, tag = "50")]
+    pub is_lost_claim_expired: Option<bool>,
+    /// How far the time of the sender's claims is ahead of `unix_ms`. Version 7.
+    #[prost(sint64, tag = "51")]
+    pub claim_offset_ms: i64,
+    /// How late the sender's event loop has recently run. Release 0.6 omits this.
+    #[prost(uint32, tag = "52")]
+    pub jitter_ms: u32,
     /// The sender leads a group alone. Release 0.5 omits this.
     #[prost(bool, tag = "42")]
     pub has_solo_leader: bool,
@@ -103,19 +112,47 @@ pub(crate) struct ReportExtension {
     pub expected_silence_ms: u32,
 }
 
-/// Says that the other rack is silent. The recipient pings its own peers there.
+/// What a node tells the others of its rack about a cut. Of two that are due together, the later variant is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum NoticeKind {
+    /// The other rack is silent. Each kind makes the recipient ping its own peers there.
+    Silence,
+    /// The other rack has the claim.
+    Lost,
+    /// The other rack no longer renews its claim.
+    Expired,
+    /// The first sender has detected a cut, and its rack has won the claim or renewed it.
+    Won,
+}
+
+impl NoticeKind {
+    pub const COUNT: usize = Self::Won as usize + 1;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RackNotice {
-    /// The first sender has detected a cut, and its rack has won the claim.
-    pub is_takeover: bool,
+    pub kind: NoticeKind,
     /// The links that the notice may still cross, including the current one.
     pub hop_limit: u32,
 }
 
 impl LinkReport {
     pub fn get_rack_notice(&self) -> Option<RackNotice> {
-        let ReportExtension { notice_hop_limit: hop_limit, is_takeover_notice: is_takeover, .. } = self.extension;
-        (hop_limit > 0).then_some(RackNotice { is_takeover, hop_limit })
+        let kind = match (self.extension.is_takeover_notice, self.extension.is_lost_claim_expired) {
+            (true, _) => NoticeKind::Won,
+            (false, Some(true)) => NoticeKind::Expired,
+            (false, Some(false)) => NoticeKind::Lost,
+            (false, None) => NoticeKind::Silence,
+        };
+        let hop_limit = self.extension.notice_hop_limit;
+        (hop_limit > 0).then_some(RackNotice { kind, hop_limit })
+    }
+
+    pub(super) fn set_rack_notice(&mut self, RackNotice { kind, hop_limit }: RackNotice) {
+        let is_lost = matches!(kind, NoticeKind::Lost | NoticeKind::Expired);
+        self.extension.notice_hop_limit = hop_limit;
+        self.extension.is_takeover_notice = kind == NoticeKind::Won;
+        self.extension.is_lost_claim_expired = is_lost.then_some(kind == NoticeKind::Expired);
     }
 
     /// Appends the report to the items in `buffer`.

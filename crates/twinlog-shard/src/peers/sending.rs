@@ -93,16 +93,21 @@ impl PeerTable {
     }
 
     /// Returns whether the ping of `leader` is overdue. If so, `group_id` is advanced again when the answer arrives.
+    /// `is_hedged` says that a client asks for the successor of `leader`, because that has not answered it.
     pub fn wait_for_overdue_leader(
         &mut self,
         now: MonotonicTime,
         config: &ShardConfig,
         leader: ReplicaId,
         group_id: GroupId,
+        is_hedged: bool,
     ) -> bool {
         let Some(peer) = self.activate_healthy_peer(leader) else { return false };
         // The client has already waited for the leader, so the ping need not wait again.
         peer.detector.request_urgent_ping();
+        if is_hedged {
+            peer.detector.get_ping_timer_mut().record_client_query(now);
+        }
         let is_overdue = peer.detector.get_ping_timer().is_overdue(now, config);
         if is_overdue {
             peer.parked_groups.insert(group_id);
@@ -158,16 +163,15 @@ impl PeerTable {
             }
             let mut report = LinkReport { silence: peer.detector.get_silence(now), ..node_report };
             report.extension.is_ping = is_ping;
+            report.extension.jitter_ms = own_health.jitter.get_value(now).as_millis() as u32;
             let tick_interval = config.heartbeat_interval;
             let interval = link.schedule_heartbeat(now, tick_interval..=io.idle_interval);
-            if format_version >= ClusterVersion::V5 {
-                // Each tick is a little late, so after several the next can be a whole interval away.
-                let tick_delay = if interval > tick_interval { tick_interval } else { io.tick_delay };
-                report.extension.next_frame_ms = (interval + tick_delay).as_millis() as u32;
-                report.extension.claim_lag_ms = peer.detector.get_claim_lag(now, config, own_health).as_millis() as u32;
-                report.extension.expected_silence_ms =
-                    (report.silence - peer.detector.get_unexpected_silence(now)).as_millis() as u32;
-            }
+            // Each tick is a little late, so after several the next can be a whole interval away.
+            let tick_delay = if interval > tick_interval { tick_interval } else { io.tick_delay };
+            report.extension.next_frame_ms = (interval + tick_delay).as_millis() as u32;
+            report.extension.claim_lag_ms = peer.detector.get_claim_lag(now, config, own_health).as_millis() as u32;
+            report.extension.expected_silence_ms =
+                (report.silence - peer.detector.get_unexpected_silence(now)).as_millis() as u32;
             complete_report(node_id, &mut report);
             link.output_frames(format_version, report, io.outputs);
         });

@@ -111,8 +111,12 @@ impl PeerTable {
         self.list_remote_peers().filter_map(Peer::get_healthy_link).map(|link| link.remote)
     }
 
-    /// Returns the time since the last frame from the other rack.
+    /// Returns the time since the last frame from the other rack. A peer that was added during a cut has sent none.
     pub(super) fn get_rack_silence(&self, now: MonotonicTime) -> Duration {
-        self.list_remote_peers().map(|peer| peer.detector.get_silence(now)).min().unwrap_or_default()
+        self.list_remote_peers()
+            .filter(|peer| peer.last_process.is_some())
+            .map(|peer| peer.detector.get_silence(now))
+            .min()
+            .unwrap_or_default()
     }
 }

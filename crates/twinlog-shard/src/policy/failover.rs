@@ -90,7 +90,7 @@ pub(crate) fn find_fence_cause(config: &ShardConfig, input: FenceInput) -> Optio
 
 fn is_fence_due(config: &ShardConfig, failure: PeerFailure, calls: WaitingCalls, stage: TakeoverStage) -> bool {
     match stage {
-        TakeoverStage::Waiting | TakeoverStage::Yielding => return false,
+        TakeoverStage::Waiting | TakeoverStage::Yielding | TakeoverStage::Checking { .. } => return false,
         TakeoverStage::PerGroup => {}
         TakeoverStage::TakingOver | TakeoverStage::Completing => return true,
     }
@@ -119,7 +119,7 @@ pub(crate) fn is_witness_campaign_due(config: &ShardConfig, input: CampaignInput
         TakeoverStage::PerGroup => {}
         TakeoverStage::TakingOver if has_only_full_disk || is_corrupt => return false,
         // The silence of one peer is weaker evidence than that of a rack, and a vote cannot be cancelled like a fence.
-        TakeoverStage::TakingOver | TakeoverStage::Completing => {
+        TakeoverStage::TakingOver | TakeoverStage::Checking { .. } | TakeoverStage::Completing => {
             return failure.cause != FailureCause::Silence || failure.is_fence_overdue_since_last_frame(config);
         }
     }
@@ -159,7 +159,7 @@ mod tests {
             let ping = ping_timeout_ms.map(Duration::from_millis).map(|timeout| UnansweredPing {
                 is_fence_overdue: silence >= timeout + timeouts.campaign_delay,
                 silence,
-                timeouts,
+                hedged_timeout: timeouts.peer_timeout + timeouts.hedged_campaign_delay,
             });
             PeerFailure { cause: FailureCause::Silence, duration: silence, is_flapping, ping }
         };
@@ -252,7 +252,7 @@ mod tests {
             (Some(100), false, BUSY, [0; 3], false, 140),
             (Some(175), false, BUSY, [0; 3], false, 215),
             (Some(175), false, HEDGED, [0; 3], false, 175),
-            (Some(110), false, HEDGED, [0; 3], false, 140),
+            (Some(100), false, HEDGED, [0; 3], false, 110),
             (None, false, HEDGED, [0; 3], false, 400),
             (Some(50), false, BUSY, [26, 0, 150], false, 400),
             (Some(50), false, BUSY, [26, 0, 151], false, 800),

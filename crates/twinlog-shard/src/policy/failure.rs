@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::timeouts::{FailureTimeouts, PingTimeouts};
+use super::timeouts::FailureTimeouts;
 use crate::config::ShardConfig;
 
 /// The sign from which a failure is inferred. Of two that have lasted equally long, the later variant is reported.
@@ -45,7 +45,8 @@ pub(crate) struct UnansweredPing {
     pub is_fence_overdue: bool,
     /// The time since the peer's last frame.
     pub silence: Duration,
-    pub timeouts: PingTimeouts,
+    /// The silence after which a live leader would have fenced for a call from before its last frame.
+    pub hedged_timeout: Duration,
 }
 
 /// The result of the failure detector for a suspected peer.
@@ -76,10 +77,7 @@ impl PeerFailure {
 
     /// Returns the same for a leader that has had a waiting call since its last frame, however late this node's ping began.
     pub fn is_fence_overdue_since_last_frame(&self, config: &ShardConfig) -> bool {
-        let is_overdue = |UnansweredPing { silence, timeouts, .. }| {
-            silence.saturating_sub(timeouts.campaign_delay) >= timeouts.peer_timeout
-        };
-        self.ping.is_some_and(is_overdue) || self.is_fence_overdue(config)
+        self.ping.is_some_and(|ping| ping.silence >= ping.hedged_timeout) || self.is_fence_overdue(config)
     }
 
     /// Counts the timeouts that have expired. While the count stays the same, the failure changes no decision.

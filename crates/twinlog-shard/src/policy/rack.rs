@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use twinlog_consensus::MonotonicTime;
+
 use super::timeouts::FailureTimeouts;
 use crate::config::ShardConfig;
 
@@ -20,6 +22,9 @@ pub(crate) enum TakeoverStage {
     Yielding,
     /// Every leader fences, and every follower campaigns unless it would be a worse leader than its peer.
     TakingOver,
+    /// The other rack's claim has expired, and its fences have probably made those of this node fail. So a leader yields until it has
+    /// read its register after `since`. The stage is then like [`Self::Completing`].
+    Checking { since: MonotonicTime },
     /// The other rack has had the time to fence for the remaining groups, so every follower campaigns.
     Completing,
 }
@@ -46,15 +51,28 @@ pub(crate) struct CutProperties {
     pub idle_group_delay: Duration,
     /// How much later than usual the other rack can claim for a writer.
     pub remote_claim_lag: Duration,
-    /// That of the store.
-    pub min_claim_timeout: Duration,
+    /// The same for the peer there that has reported the least. One claim wins for its whole rack.
+    pub min_remote_claim_lag: Duration,
+    /// For how long this node has waited for an answer of the other rack.
+    pub detection_duration: Duration,
 }
 
 /// Returns whether `racks[0]` goes before `racks[1]`. Groups that commit alone cannot change their rack, so a rack goes first if only it
-/// has such leaders. Otherwise the setting decides, or the order of the names.
-pub(crate) fn is_rack_preferred(config: &ShardConfig, racks: [&str; 2], has_solo_leader: [bool; 2]) -> bool {
-    let get_rank =
-        |index: usize| (!has_solo_leader[index], config.preferred_rack.as_deref() != Some(racks[index]), racks[index]);
+/// has such leaders. Otherwise the setting decides, then the placement of the leaders, and then the order of the names.
+pub(crate) fn is_rack_preferred(
+    config: &ShardConfig,
+    leader_rack: Option<&str>,
+    racks: [&str; 2],
+    has_solo_leader: [bool; 2],
+) -> bool {
+    let get_rank = |index: usize| {
+        (
+            !has_solo_leader[index],
+            config.preferred_rack.as_deref() != Some(racks[index]),
+            leader_rack != Some(racks[index]),
+            racks[index],
+        )
+    };
     get_rank(0) < get_rank(1)
 }
 
@@ -75,12 +93,21 @@ pub(crate) fn get_claim_delay(
         _ if !config.fail_over_to_one_rack => Duration::ZERO,
         ClientContact::Writer if cut.is_process_exit => Duration::ZERO,
         _ if cut.is_process_exit => config.heartbeat_interval * 3 / 2,
-        ClientContact::Writer => rack_delay,
+        ClientContact::Writer if cut.is_preferred => Duration::ZERO,
+        ClientContact::Writer if cut.is_flapping => rack_delay,
+        // The preferred rack has read the key and ranked itself before its detection.
+        ClientContact::Writer => get_preferred_rack_lag(config, cut) + rack_delay * 2 / 3,
         ClientContact::Reader => cut.remote_claim_lag + rank_interval * 2 + rack_delay,
         // A cluster without clients gains nothing from following each flap.
         ClientContact::None if cut.is_flapping => timeouts.idle_fence + rack_delay,
         ClientContact::None => cut.remote_claim_lag + rank_interval * 4 + rack_delay,
     }
+}
+
+/// Returns how much later than this node the preferred rack may detect the cut. A node with jitter often measures more during the
+/// silence than it has reported, but waits for at most twice `fence_timeout`.
+fn get_preferred_rack_lag(config: &ShardConfig, cut: CutProperties) -> Duration {
+    (cut.min_remote_claim_lag * 3).min(config.fence_timeout.saturating_mul(2).saturating_sub(cut.detection_duration))
 }
 
 /// Returns the time between the claims of two consecutive ranks.
@@ -91,6 +118,11 @@ pub(crate) fn get_rank_interval(config: &ShardConfig, is_flapping: bool) -> Dura
     } else {
         (config.campaign_timeout.saturating_sub(config.fence_timeout) / 4).max(config.heartbeat_interval) * 3 / 2
     }
+}
+
+/// Returns how much later than a call of a delegate another node makes its own, unless a notice has brought the result: 25 ms.
+pub(crate) fn get_notice_timeout(config: &ShardConfig) -> Duration {
+    config.fence_timeout / 8
 }
 
 /// Returns the time between two renewals of a claim by a node whose takeover makes progress.
@@ -111,7 +143,7 @@ mod tests {
     fn claims_start_at_the_documented_times() {
         use ClientContact::{Reader, Writer};
         for case @ (contact, reaches_own_rack, is_flapping, is_process_exit, expected_ms) in [
-            (Writer, true, false, false, [0, 75]),
+            (Writer, true, false, false, [0, 50]),
             (Writer, true, true, false, [0, 400]),
             (Reader, true, false, false, [150, 225]),
             (ClientContact::None, true, false, false, [300, 375]),
@@ -131,15 +163,16 @@ mod tests {
 
     #[test]
     fn exactly_one_rack_is_preferred() {
-        for (setting, [is_a_solo, is_b_solo], expected) in [
-            (None, [false; 2], [true, false]),
-            (Some("b"), [true; 2], [false, true]),
-            (Some("c"), [false; 2], [true, false]),
-            (Some("a"), [false, true], [false, true]),
+        for (setting, leader_rack, [is_a_solo, is_b_solo], expected) in [
+            (None, None, [false; 2], [true, false]),
+            (None, Some("b"), [false; 2], [false, true]),
+            (Some("b"), Some("a"), [true; 2], [false, true]),
+            (Some("c"), None, [false; 2], [true, false]),
+            (Some("a"), Some("a"), [false, true], [false, true]),
         ] {
             let config = ShardConfig { preferred_rack: setting.map(str::to_owned), ..ShardConfig::default() };
             let results = [(["a", "b"], [is_a_solo, is_b_solo]), (["b", "a"], [is_b_solo, is_a_solo])]
-                .map(|(racks, has_solo_leader)| is_rack_preferred(&config, racks, has_solo_leader));
+                .map(|(racks, has_solo_leader)| is_rack_preferred(&config, leader_rack, racks, has_solo_leader));
             assert_eq!(results, expected);
         }
     }

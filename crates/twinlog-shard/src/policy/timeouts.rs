@@ -16,6 +16,8 @@ pub(crate) struct PingTimeouts {
     pub peer_timeout: Duration,
     /// Followers leave a live leader this much more time to fence: 40 ms.
     pub campaign_delay: Duration,
+    /// The same if the leader has had a client's call since before the follower's ping: 10 ms.
+    pub hedged_campaign_delay: Duration,
 }
 
 impl PingTimeouts {
@@ -26,10 +28,12 @@ impl PingTimeouts {
         let scale = |timeout: Duration, max: Duration| {
             Duration::try_from_secs_f64(timeout.as_secs_f64() * factor).map_or(max, |scaled| scaled.min(max))
         };
+        let campaign_delay = scale(max_campaign_delay / 5, max_campaign_delay);
         Self {
             rack_timeout: scale(get_rack_timeout(config), max_timeout),
             peer_timeout: scale(config.fence_timeout / 2, max_timeout),
-            campaign_delay: scale(max_campaign_delay / 5, max_campaign_delay),
+            campaign_delay,
+            hedged_campaign_delay: if jitter < get_ping_delay(config) { campaign_delay / 4 } else { campaign_delay },
         }
     }
 }

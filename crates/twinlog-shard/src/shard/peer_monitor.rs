@@ -170,6 +170,7 @@ impl Shard {
     pub(crate) fn check_links(&mut self) {
         let has_slow_flush = self.get_flush_duration() >= self.context.config.disk_stall_timeout / 4;
         let context = &mut self.context;
+        context.step_failure_monitor(FailureMonitor::handle_tick);
         for link_id in context.peers.check_links(context.now.monotonic, &context.config, has_slow_flush) {
             self.close_link(link_id);
         }
@@ -195,6 +196,7 @@ impl Shard {
         let usage = context.storage.get_tail_usage();
         let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
         report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
+        report.extension.claim_offset_ms = context.failure_monitor.get_claim_offset_ms();
         report.extension.is_free_space_used_up = context.storage.is_free_space_used_up();
         report.extension.is_free_space_nearly_used = context.storage.is_free_space_nearly_used();
         report.extension.has_fragmented_key_index =

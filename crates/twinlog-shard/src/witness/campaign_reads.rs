@@ -1,6 +1,6 @@
 //! Limits the register reads with which followers start their campaigns, until the witness has proved fast.
 //!
-//! In a rack cut each of them only shows the other replica's fence. In the queue of a saturated witness they would delay
+//! In a rack cut in which every leader stays, each of them only shows the other replica's fence. In the queue of a saturated witness they would delay
 //! the record writes and the probes for which the fenced groups wait. See `journal/witness/slow-witness.md`.
 
 use std::cmp::Reverse;
@@ -14,8 +14,10 @@ pub(super) struct CampaignReads<T> {
     queued_reads: BTreeMap<(Reverse<Priority>, GroupId), Vec<T>>,
     groups_in_flight: BTreeSet<GroupId>,
     voting_groups: BTreeSet<GroupId>,
+    /// Whether the peers may be fencing at the same time.
+    is_limited: bool,
     /// Set from a successful vote until no read is queued.
-    is_unlimited: bool,
+    has_won_vote: bool,
     /// The reads that were answered since the queue was last empty, and the replicas whose fences they have shown.
     reply_count: usize,
     fencing_replicas: BTreeSet<ReplicaId>,
@@ -27,10 +29,16 @@ impl<T> CampaignReads<T> {
             queued_reads: BTreeMap::new(),
             groups_in_flight: BTreeSet::new(),
             voting_groups: BTreeSet::new(),
-            is_unlimited: false,
+            is_limited: false,
+            has_won_vote: false,
             reply_count: 0,
             fencing_replicas: BTreeSet::new(),
         }
+    }
+
+    /// Without `is_limited`, [`Self::pop_reads`] returns every read.
+    pub fn set_limited(&mut self, is_limited: bool) {
+        self.is_limited = is_limited;
     }
 
     pub fn queue_read(&mut self, group_id: GroupId, caller: T, priority: Priority) {
@@ -66,14 +74,15 @@ impl<T> CampaignReads<T> {
             }
         }
         if self.voting_groups.remove(&group_id) && matches!(reply, RegisterReply::Written(_)) {
-            self.is_unlimited = !self.queued_reads.is_empty();
+            self.has_won_vote = !self.queued_reads.is_empty();
         }
     }
 
     /// Returns whether calls wait for a queued read of `group_id`, while other reads show that `peer` fences. The follower then
     /// redirects those calls without the read.
     pub fn is_probably_fenced(&self, group_id: GroupId, peer: ReplicaId) -> bool {
-        !self.is_unlimited
+        self.is_limited
+            && !self.has_won_vote
             && self.fencing_replicas.contains(&peer)
             && self.queued_reads.contains_key(&(Reverse(Priority::ClientsWaiting), group_id))
     }
@@ -83,12 +92,12 @@ impl<T> CampaignReads<T> {
     pub fn pop_reads(&mut self, max_group_count: usize) -> Option<(GroupId, Priority, Vec<T>)> {
         let is_urgent = self.queued_reads.first_key_value()?.0.0 == Reverse(Priority::ClientsWaiting);
         let max_group_count = if is_urgent { self.reply_count.max(2 * max_group_count) } else { max_group_count };
-        if !self.is_unlimited && self.groups_in_flight.len() >= max_group_count {
+        if self.is_limited && !self.has_won_vote && self.groups_in_flight.len() >= max_group_count {
             return None;
         }
         let ((Reverse(priority), group_id), callers) = self.queued_reads.pop_first()?;
         if self.queued_reads.is_empty() {
-            (self.is_unlimited, self.reply_count) = (false, 0);
+            (self.has_won_vote, self.reply_count) = (false, 0);
             self.fencing_replicas.clear();
         }
         self.groups_in_flight.insert(group_id);
@@ -107,6 +116,7 @@ mod tests {
     #[test]
     fn reads_are_limited_until_a_successful_vote_and_ordered_by_priority() {
         let mut reads = CampaignReads::new();
+        reads.set_limited(true);
         (0..6).for_each(|id| reads.queue_read(GroupId(id), (), Priority::Idle));
         reads.raise_priority(GroupId(4), Priority::ClientsAsking);
         assert_eq!(pop_group_ids(&mut reads), [4, 0]);

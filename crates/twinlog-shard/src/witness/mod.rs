@@ -105,6 +105,11 @@ impl WitnessDriver {
         self.registers.raise_priority(group_id, priority);
     }
 
+    /// See [`CampaignReads::set_limited`].
+    pub fn set_campaign_reads_limited(&mut self, is_limited: bool) {
+        self.campaign_reads.set_limited(is_limited);
+    }
+
     /// See [`CampaignReads::is_probably_fenced`].
     pub fn is_probably_fenced(&self, group_id: GroupId, peer: ReplicaId) -> bool {
         self.campaign_reads.is_probably_fenced(group_id, peer)

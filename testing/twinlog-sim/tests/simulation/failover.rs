@@ -146,6 +146,18 @@ fn cpu_steal_causes_no_failover() -> TestResult {
     Ok(())
 }
 
+/// No client waits during the short pauses, so only the node itself can measure them.
+#[test]
+fn node_that_reports_its_jitter_gets_longer_timeouts() -> TestResult {
+    let mut simulation = start_cluster(SimulationConfig { request_rate: 0.0, ..create_config(0) })?;
+    for _ in 0..20 {
+        simulation.inject_fault(Fault::Pause { node_id: 0 }, Duration::from_millis(35));
+        simulation.run_for(SECOND / 17)?;
+    }
+    simulation.set_request_rate(2500.0);
+    assert_no_suspicion(&mut simulation, &RACK_PAUSE[..1], 160)
+}
+
 #[test]
 fn slow_flushes_of_a_whole_rack_are_no_cut() -> TestResult {
     let faults = [1, 3, 5, 7].map(|node_id| Fault::SlowDisk { node_id, delay: Duration::from_millis(150) });

@@ -396,9 +396,10 @@ fn writes_without_a_holder_do_not_overlap() -> TestResult {
 fn leaders_with_a_holder_overlap_their_probes_on_a_slow_store_and_rarely_write() -> TestResult {
     let (node_count, round_trips_per_second) = (4, 10);
     let statistics = measure_cut(SimulationConfig::new(0, node_count, 16), SECOND / round_trips_per_second)?;
-    let [call_count, write_count] =
-        ["witness_record_calls", "witness_record_writes"].map(|name| statistics.get_count(name) as u32 / node_count);
-    assert!((2 * round_trips_per_second..=5 * round_trips_per_second).contains(&call_count), "{call_count} calls");
+    // Only the winning rack leads.
+    let [call_count, write_count] = ["witness_record_calls", "witness_record_writes"]
+        .map(|name| statistics.get_count(name) as u32 / (node_count / 2));
+    assert!((3 * round_trips_per_second..=5 * round_trips_per_second).contains(&call_count), "{call_count} calls");
     assert!((1..=10).contains(&write_count), "{write_count} writes");
     Ok(())
 }

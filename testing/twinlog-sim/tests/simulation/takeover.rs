@@ -1,9 +1,10 @@
 //! Which rack leads after a cut. Rack 0 is the preferred one, unless a test sets the other.
 
+mod large_racks;
+
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Replica};
-use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{AppendRequest, GetRequest, NewRecord, call::Request};
 use twinlog_shard::UnreadyReason;
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
@@ -301,6 +302,24 @@ fn rack_with_the_writers_wins_although_jitter_delays_its_detection() -> TestResu
 }
 
 #[test]
+fn preferred_rack_wins_although_jitter_delays_its_detection() -> TestResult {
+    for (seed, pause_ms) in (0..).zip([25, 40, 70, 70]) {
+        let mut simulation = start_cluster(create_config(seed, 4, 0.0))?;
+        for _ in 0..6 {
+            for node_id in [0, 2] {
+                simulation.inject_fault(Fault::Pause { node_id }, Duration::from_millis(pause_ms));
+            }
+            simulation.run_for(SECOND / 7)?;
+        }
+        simulation.set_request_rate(2000.0);
+        simulation.start_fault(RACK_CUT);
+        simulation.run_for(SECOND)?;
+        assert_eq!(measure_solo_percentages(&simulation), [100, 0], "pauses of {pause_ms} ms");
+    }
+    Ok(())
+}
+
+#[test]
 fn other_rack_takes_the_groups_if_the_winner_fails_after_its_claim() -> TestResult {
     let witness_cut = Fault::Cut { from: Target::Rack(0), to: Target::Witness };
     for faults in [&[witness_cut][..], &[0, 2].map(|node_id| Fault::PowerLoss { node_id })] {
@@ -527,15 +546,15 @@ fn every_group_fails_over_if_only_some_nodes_are_busy() -> TestResult {
 }
 
 #[test]
-#[ignore = "expected failure: a node without a link to the writer of a claim does not know the error of its clock"]
 fn claim_stays_with_its_rack_if_its_writer_alone_has_a_wrong_clock() -> TestResult {
-    for (error_ms, seed) in [0, -7_200_000].into_iter().flat_map(|error_ms| (0..40).map(move |seed| (error_ms, seed))) {
-        // With two groups at this format version, node 2 has no link to node 1.
+    for (error_ms, seed) in
+        [0, -7_200_000, 7_200_000].into_iter().flat_map(|error_ms| (0..40).map(move |seed| (error_ms, seed)))
+    {
+        // With two groups, node 2 has no link to node 1.
         let config = SimulationConfig {
             wrong_clock: Some((2, error_ms)),
             has_rack_clocks: false,
             group_count: 2,
-            format_version: ClusterVersion::V5,
             ..create_config(seed, 4, 60.0)
         };
         let mut simulation = start_cluster(config)?;

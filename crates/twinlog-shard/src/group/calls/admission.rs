@@ -64,7 +64,9 @@ impl Group {
 
     /// Returns whether the other rack takes this group over in a cut.
     pub(super) fn is_yielding(&self, context: &ShardContext) -> bool {
-        context.failure_monitor.get_takeover_stage(&context.peers, self.replica.get_peer()) == TakeoverStage::Yielding
-            && !self.is_solo()
+        matches!(
+            self.get_takeover_stage(context, self.replica.get_peer()),
+            TakeoverStage::Yielding | TakeoverStage::Checking { .. }
+        ) && !self.is_solo()
     }
 }

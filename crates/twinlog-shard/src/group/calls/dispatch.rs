@@ -99,7 +99,13 @@ impl Group {
         // A client that finds the leader silent asks here, and then learns of a new leader without asking again.
         let has_healthy_leader = status.leader.is_some_and(|leader| {
             !context.peers.is_suspected(leader)
-                && !context.peers.wait_for_overdue_leader(context.now.monotonic, &context.config, leader, self.id)
+                && !context.peers.wait_for_overdue_leader(
+                    context.now.monotonic,
+                    &context.config,
+                    leader,
+                    self.id,
+                    self.calls.has_hedged_call(),
+                )
         });
         let may_lead =
             matches!(status.blocked_reason, None | Some(BlockedReason::NoQuorum | BlockedReason::RegisterNotRead));

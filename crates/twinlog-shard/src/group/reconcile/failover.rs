@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, ReplicaId, Status};
+use twinlog_consensus::{BlockedReason, CommitMode, PeerHealth, Replica, ReplicaId, Status};
 use twinlog_proto::v1::GroupPlacement;
 
 use crate::context::ShardContext;
@@ -15,23 +15,39 @@ use crate::policy::leadership::LeaderChoice;
 use crate::policy::rack::TakeoverStage;
 
 impl Group {
+    /// Returns what the replica does if `peer` may be running behind a cut.
+    pub(in crate::group) fn get_takeover_stage(
+        &self,
+        context: &ShardContext,
+        peer: Option<ReplicaId>,
+    ) -> TakeoverStage {
+        match context.failure_monitor.get_takeover_stage(&context.peers, peer) {
+            TakeoverStage::Checking { since }
+                if !self.replica.is_leader() || self.replica.has_observed_register_since(since) =>
+            {
+                TakeoverStage::Completing
+            }
+            stage => stage,
+        }
+    }
+
     /// Starts a solo subterm if the peer has failed, or would delay commits while it catches up (R1, R3).
     pub(super) fn fence_failed_peer(&mut self, context: &mut ShardContext) {
         let lacks_space = self.full_peer_fence.take_request();
         if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
             return;
         }
+        let takeover_stage = self.get_takeover_stage(context, self.replica.get_peer());
+        if matches!(takeover_stage, TakeoverStage::Checking { .. }) {
+            self.step_replica(context, Replica::refresh_register);
+        }
         let peer = self.replica.get_peer().map(|peer| FollowerState {
             failure: context.peers.get_failure(peer),
             lacks_space,
             is_far_behind: self.is_far_behind(context, peer),
         });
-        let input = FenceInput {
-            lifecycle: context.lifecycle,
-            calls: self.summarize_waiting_calls(),
-            takeover_stage: context.failure_monitor.get_takeover_stage(&context.peers, self.replica.get_peer()),
-            peer,
-        };
+        let input =
+            FenceInput { lifecycle: context.lifecycle, calls: self.summarize_waiting_calls(), takeover_stage, peer };
         if let Some(cause) = find_fence_cause(&context.config, input) {
             self.status_observer.set_fence_cause(cause.get_description());
             self.full_peer_fence.record_start(context);
@@ -92,7 +108,7 @@ impl Group {
         let (now, registers) = (context.now.monotonic, context.witness.get_registers());
         // The register would only show the fence that the log already has, again at each flap.
         let is_fenced = self.replica.get_log().get_last_epoch_start().is_some_and(|start| start.is_solo);
-        let takeover_stage = match context.failure_monitor.get_takeover_stage(&context.peers, Some(peer)) {
+        let takeover_stage = match self.get_takeover_stage(context, Some(peer)) {
             TakeoverStage::TakingOver | TakeoverStage::Completing if is_fenced && failure.is_flapping => {
                 TakeoverStage::PerGroup
             }

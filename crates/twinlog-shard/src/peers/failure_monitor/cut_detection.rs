@@ -5,16 +5,17 @@
 use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
-use twinlog_core::ClusterVersion;
 
-use super::rack_cut::Cut;
+use super::delegates::RingPosition;
+use super::rack_claim::RackClaim;
+use super::rack_cut::{Cut, RackSilence};
 use super::{FailureMonitor, MonitorIo};
 use crate::interface::Output;
-use crate::peers::report::RackNotice;
+use crate::peers::report::{NoticeKind, RackNotice};
 use crate::peers::{MIN_SILENT_PEER_COUNT, Peer, PeerTable};
 use crate::policy::failure::FailureCause;
-use crate::policy::rack::{CutProperties, is_rack_preferred};
-use crate::policy::timeouts::get_rack_timeout;
+use crate::policy::rack::{ClientContact, CutProperties, is_rack_preferred};
+use crate::policy::timeouts::{get_ping_delay, get_rack_timeout};
 
 impl FailureMonitor {
     /// Returns whether the racks are cut apart, or the other one is lost.
@@ -30,7 +31,7 @@ impl FailureMonitor {
     /// Collects the evidence for a cut, and marks the peers in the other rack as cut off once it is complete.
     pub(super) fn detect_rack_cut(&mut self, io: &mut MonitorIo) {
         let (now, config) = (io.now.monotonic, io.config);
-        let probe_sequence = self.rack_cut.probe_sequence.take();
+        let silence = self.rack_cut.silence.take();
         let is_overdue = |peer: &Peer| peer.detector.get_ping_timer().is_overdue(now, config);
         let has_late_peer = io.peers.nodes.values().any(|peer| {
             is_overdue(peer) && peer.detector.get_ping_timer().is_urgent() && !peer.detector.is_suspected()
@@ -46,25 +47,41 @@ impl FailureMonitor {
             return;
         }
 
+        let are_answers_late = remote_peers.iter().all(|peer| peer.detector.is_answer_late(now, config));
+        let probe_sequence = io.witness.get_probes().take_sequence();
+        let mut silence = silence.unwrap_or(RackSilence { probe_sequence, claim: None });
+        if are_answers_late && self.rack_cut.cut.is_none() && silence.claim.is_none() {
+            let mut claim = start_claim(io);
+            if config.fail_over_to_one_rack && claim.get_position().is_delegate() {
+                io.outputs.push(Output::TakeoverCall { sent_at: now, request: claim.start_early_read(now) });
+            }
+            silence.claim = Some(claim);
+        }
         // Without the witness's answer, the pause may be in this node's own network interface.
-        let probe_sequence = probe_sequence.unwrap_or(io.witness.get_probes().take_sequence());
-        self.rack_cut.probe_sequence = Some(probe_sequence);
+        let probe_sequence = self.rack_cut.silence.insert(silence).probe_sequence;
         if io.witness.get_probes().get_proven_sequence() < probe_sequence {
             return io.witness.request_contact(probe_sequence);
         }
-        // A node that waited for its own jitter would lose its groups to the other rack.
-        let own_health = Some(self.own_health).filter(|_| !self.rack_cut.has_takeover_notice(now, config));
-        if remote_peers.iter().all(|peer| peer.detector.has_reached_rack_timeout(now, config, own_health)) {
+        let mut remote_peers: Vec<_> =
+            io.peers.nodes.values_mut().filter(|peer| peer.is_linked_across_racks()).collect();
+        let has_timed_out =
+            |peer: &Peer, head_start| peer.detector.has_reached_rack_timeout(now, config, self.own_health, head_start);
+        // The other pings follow the first one by the ping delay.
+        let is_silence_complete = remote_peers.iter().any(|peer| has_timed_out(peer, Duration::ZERO))
+            && remote_peers.iter().all(|peer| has_timed_out(peer, get_ping_delay(config)));
+        // A node that waited for its own timeouts would lose its groups to the other rack.
+        let has_rack_won = self.rack_cut.find_notice(NoticeKind::Won, now, config).is_some();
+        if is_silence_complete || (has_rack_won && are_answers_late) {
             remote_peers.iter_mut().for_each(|peer| peer.detector.record_rack_cut(now, config, self.own_health));
-        } else if remote_peers.iter().all(|peer| peer.detector.is_answer_late(now, config)) {
-            self.notify_own_rack(io, false);
+        } else if are_answers_late {
+            self.notify_whole_rack(io, NoticeKind::Silence);
         }
     }
 
-    pub(super) fn notify_own_rack(&mut self, io: &mut MonitorIo, is_takeover: bool) {
+    pub(super) fn notify_whole_rack(&mut self, io: &MonitorIo, kind: NoticeKind) {
         // The links of a rack form a ring, on which no node is further away than this.
         let hop_limit = io.metadata.nodes.len() as u32 / 2;
-        self.rack_cut.accept_notice(io.now.monotonic, io.config, RackNotice { is_takeover, hop_limit });
+        self.rack_cut.accept_notice(io.now.monotonic, io.config, RackNotice { kind, hop_limit });
     }
 
     pub fn handle_rack_notice(&mut self, io: &mut MonitorIo, notice: RackNotice) {
@@ -80,25 +97,21 @@ impl FailureMonitor {
     pub(super) fn update_cut(&mut self, io: &mut MonitorIo, has_new_failure: bool, has_solo_leader: bool) {
         let now = io.now.monotonic;
         let cut_off_count = io.peers.list_remote_peers().filter(|peer| peer.is_cut_off()).count();
-        // Nodes of an older format have no links within their rack, and a single group cannot be split.
+        // A single group cannot be split.
         let min_count = if io.metadata.groups.len() > 1 { 1 } else { MIN_SILENT_PEER_COUNT };
-        let has_takeover = io.format_version >= ClusterVersion::V5;
         let has_healthy_peer = io.peers.list_remote_peers().any(|peer| peer.get_healthy_link().is_some());
         let suspected_count = io.peers.list_remote_peers().filter(|peer| peer.detector.is_suspected()).count();
-        self.rack_cut.is_other_rack_lost =
-            has_takeover && !has_healthy_peer && suspected_count >= MIN_SILENT_PEER_COUNT;
+        self.rack_cut.is_other_rack_lost = !has_healthy_peer && suspected_count >= MIN_SILENT_PEER_COUNT;
         let cut = &mut self.rack_cut.cut;
         if has_healthy_peer {
             cut.take_if(|cut| cut_off_count == 0 || now >= *cut.healed_at.get_or_insert(now) + io.config.link_timeout);
-        } else if !has_takeover || cut_off_count < min_count {
+        } else if cut_off_count < min_count {
             *cut = None;
         } else if cut.as_ref().is_none_or(|cut| cut.healed_at.is_some()) {
             self.rack_cut.cut = Some(self.create_cut(io, has_solo_leader));
-            io.peers.request_answers(false);
-            io.outputs.push(Output::PingClients);
         }
         // The links of a cut fail one after another. A failover for the first would ignore the claim.
-        if !has_healthy_peer || !has_takeover || cut_off_count == 0 {
+        if !has_healthy_peer || cut_off_count == 0 {
             self.rack_cut.unconfirmed_since = None;
         } else if has_new_failure {
             self.rack_cut.unconfirmed_since = Some(now);
@@ -114,11 +127,13 @@ impl FailureMonitor {
         });
         if let Some(cut) = self.rack_cut.cut.as_mut().filter(|cut| !cut.reaches_own_rack) {
             cut.reaches_own_rack = list_peers(false).all(|peer| peer.detector.get_report().is_stopped)
-                || list_peers(false).any(|peer| peer.detector.has_heard_since(cut.detected_at));
+                || list_peers(false).any(|peer| peer.detector.has_heard_since(cut.pinged_at));
         }
     }
 
-    fn create_cut(&self, io: &MonitorIo, has_solo_leader: bool) -> Cut {
+    fn create_cut(&mut self, io: &mut MonitorIo, has_solo_leader: bool) -> Cut {
+        let prepared_claim = self.rack_cut.silence.as_mut().and_then(|silence| silence.claim.take());
+        let mut claim = prepared_claim.unwrap_or_else(|| start_claim(io));
         let (now, config) = (io.now.monotonic, io.config);
         let remote_peers = io.peers.list_remote_peers();
         let silence = io.peers.get_rack_silence(now);
@@ -139,12 +154,22 @@ impl FailureMonitor {
         let claim_lags_ms =
             recent_peers.clone().filter(|_| !is_flapping).map(|peer| peer.detector.get_report().extension.claim_lag_ms);
         let properties = CutProperties {
-            remote_claim_lag: Duration::from_millis(claim_lags_ms.max().unwrap_or(0).into()),
-            min_claim_timeout: io.witness.get_registers().get_config().min_claim_timeout,
+            remote_claim_lag: Duration::from_millis(claim_lags_ms.clone().max().unwrap_or(0).into()),
+            min_remote_claim_lag: Duration::from_millis(claim_lags_ms.min().unwrap_or(0).into()),
+            detection_duration: recent_peers
+                .clone()
+                .filter_map(|peer| peer.detector.get_ping_timer().get_wait_duration(now, config))
+                .max()
+                .unwrap_or_default(),
             idle_group_delay: single_failure.map_or(Duration::ZERO, |failure| {
                 failure.get_timeouts(config).idle_fence.saturating_sub(failure.duration)
             }),
-            is_preferred: is_rack_preferred(config, racks, [has_solo_leader, has_remote_solo_leader]),
+            is_preferred: is_rack_preferred(
+                config,
+                io.metadata.get_leader_rack(),
+                racks,
+                [has_solo_leader, has_remote_solo_leader],
+            ),
             has_solo_leader,
             is_known_full: io.peers.disks.full_disk_reported_at.is_some_and(|time| {
                 recent_peers.clone().all(|peer| peer.detector.has_heard_since(time + config.heartbeat_interval))
@@ -154,6 +179,21 @@ impl FailureMonitor {
         };
         // A silence is detected at least a rack timeout after its start, and a refusal at once.
         let min_age = if has_refusal { Duration::ZERO } else { get_rack_timeout(config) / 2 };
-        Cut::new(now, MonotonicTime(now.0.saturating_sub(min_age.as_nanos() as u64)), properties)
+        let started_by = MonotonicTime(now.0.saturating_sub(min_age.as_nanos() as u64));
+        claim.set_probe_round_trip(io.witness.get_probes().get_round_trip());
+        let pinged_at = claim.get_start_time();
+        let started_by = started_by.min(pinged_at);
+        if !properties.is_preferred || self.rack_cut.get_client_contact(started_by) != ClientContact::Writer {
+            claim.discard_unanswered_read(now);
+        }
+        Cut { properties, detected_at: now, started_by, pinged_at, reaches_own_rack: false, healed_at: None, claim }
     }
+}
+
+/// Returns a new claim, and pings the own rack and the clients, whose answers rank it.
+fn start_claim(io: &mut MonitorIo) -> RackClaim {
+    io.peers.request_answers(false);
+    io.outputs.push(Output::PingClients);
+    let min_timeout = io.witness.get_registers().get_config().min_claim_timeout;
+    RackClaim::new(io.now.monotonic, min_timeout, RingPosition::new(io.metadata, io.node_id))
 }

@@ -1,7 +1,9 @@
 //! The node-wide part of the failure detection: this node's own faults, the deadlines of all detectors, cuts between the racks, and
 //! the claim that decides which rack takes over.
 
+mod claim_clock;
 mod cut_detection;
+mod delegates;
 mod rack_claim;
 mod rack_cut;
 mod reception;
@@ -63,6 +65,8 @@ pub(crate) struct FailureMonitor {
     storm_end_time: MonotonicTime,
     rack_cut: RackCutMonitor,
     reception_check: Option<ReceptionCheck>,
+    /// How far the time of this node's claims is ahead of its wall clock, as of the last tick or claim.
+    claim_offset_ms: i64,
 }
 
 impl FailureMonitor {
@@ -76,6 +80,14 @@ impl FailureMonitor {
 
     pub fn get_own_health(&self) -> OwnHealth {
         self.own_health
+    }
+
+    pub fn get_claim_offset_ms(&self) -> i64 {
+        self.claim_offset_ms
+    }
+
+    pub fn handle_tick(&mut self, io: &mut MonitorIo) {
+        self.claim_offset_ms = io.compute_claim_offset_ms();
     }
 
     /// Makes the next loop iteration visit all peers.
@@ -129,6 +141,7 @@ impl FailureMonitor {
         let is_full_check = std::mem::take(&mut self.is_full_check_due) || io.now.monotonic >= self.deadline;
         if is_full_check {
             io.peers.activate_all_peers();
+            io.peers.check_remote_traffic(io.now.monotonic, io.config);
             self.detect_rack_cut(io);
             self.update_reception_check(io);
         }
@@ -182,7 +195,8 @@ impl FailureMonitor {
             // An unanswered ping may be part of a rack cut, which involves the other peers.
             self.is_full_check_due |= peer.detector.is_timing_ping(now, config);
         }
-        let deadlines = self.peer_deadlines.values().flatten().copied().chain(self.rack_cut.get_call_time(config));
+        let node_deadlines = [self.rack_cut.get_next_deadline(config), peers.remote_traffic.get_ping_time(config)];
+        let deadlines = self.peer_deadlines.values().chain(&node_deadlines).flatten().copied();
         self.deadline = deadlines.fold(next_tick_at, MonotonicTime::min);
     }
 }

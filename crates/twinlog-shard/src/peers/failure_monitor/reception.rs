@@ -49,7 +49,7 @@ impl FailureMonitor {
     }
 
     /// Returns the probe for which register calls wait. A later reading of the node's record replaces it.
-    fn get_awaited_probe(&self, witness: &WitnessDriver) -> Option<ProbeSequence> {
+    pub(super) fn get_awaited_probe(&self, witness: &WitnessDriver) -> Option<ProbeSequence> {
         let check = self.reception_check?;
         let is_answered = check.sequence <= witness.get_probes().get_proven_sequence()
             || witness.get_rollback_guard().has_read_record_since(check.started_at);

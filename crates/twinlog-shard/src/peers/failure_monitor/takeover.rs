@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use twinlog_consensus::{MonotonicTime, ReplicaId};
-use twinlog_core::ClusterVersion;
 use twinlog_witness_scheduler::{TakeoverClaim, TakeoverReading};
 
 use super::rack_claim::{ClaimState, Claimant};
 use super::{FailureMonitor, MonitorIo};
 use crate::config::ShardConfig;
 use crate::interface::Output;
+use crate::peers::report::{NoticeKind, RackNotice};
 use crate::peers::{Peer, PeerTable};
 use crate::policy::rack::{ClientContact, TakeoverStage};
+use crate::witness::WitnessDriver;
 
 impl FailureMonitor {
     /// Returns the stage that applies to a group with the peer `replica_id`. No cut separates a pair within one rack.
@@ -37,7 +38,7 @@ impl FailureMonitor {
     }
 
     /// Returns whether the node must send no register call, because the other rack may take over all its groups.
-    pub fn are_register_calls_held(&self, peers: &PeerTable) -> bool {
+    pub(super) fn are_register_calls_held(&self, peers: &PeerTable) -> bool {
         let has_full_peer =
             || peers.disks.full_node_ids.iter().any(|id| peers.nodes.get(id).is_some_and(Peer::is_cut_off));
         self.rack_cut.cut.as_ref().filter(|cut| cut.healed_at.is_none()).is_some_and(|cut| {
@@ -47,6 +48,14 @@ impl FailureMonitor {
                 ClaimState::Lost => !cut.properties.has_solo_leader && !has_full_peer(),
                 ClaimState::Won | ClaimState::Expired | ClaimState::Unused => false,
             }
+        })
+    }
+
+    /// Returns whether the takeover waits for an answer of the store: to a probe, or for `delay` to a call on the key `takeover`.
+    pub fn awaits_store(&self, now: MonotonicTime, delay: Duration, witness: &WitnessDriver) -> bool {
+        self.rack_cut.cut.as_ref().filter(|cut| cut.healed_at.is_none()).is_some_and(|cut| {
+            matches!(cut.claim.get_state(), ClaimState::Undecided | ClaimState::Lost)
+                && (cut.claim.get_unanswered_duration(now) >= delay || self.get_awaited_probe(witness).is_some())
         })
     }
 
@@ -79,12 +88,14 @@ impl FailureMonitor {
     pub fn advance_takeover(&mut self, io: &mut MonitorIo, is_store_late: bool) -> bool {
         self.check_answers(io.peers);
         self.advance_claim(io);
-        if let Some(notice) = self.rack_cut.take_unsent_notice()
-            && io.format_version >= ClusterVersion::V5
-        {
+        if let Some(notice) = self.rack_cut.take_unsent_notice() {
             io.peers.send_to_own_rack(notice);
         }
-        self.rack_cut.update_stage(io.now.monotonic, io.config, is_store_late)
+        let has_changed = self.rack_cut.update_stage(io.now.monotonic, io.config, is_store_late);
+        // Only in a cut without a winner do the reads of campaigns compete with the fences of the other rack.
+        io.witness
+            .set_campaign_reads_limited(self.rack_cut.is_cut() && self.rack_cut.get_stage() == TakeoverStage::PerGroup);
+        has_changed
     }
 
     /// `reading` is `None` if the call has failed.
@@ -100,80 +111,71 @@ impl FailureMonitor {
         if claimant == (Claimant::OtherRack { is_recent: true }) {
             self.rack_cut.lost_at = Some(now);
         }
-        let Some(claim) = self.rack_cut.cut.as_mut().map(|cut| &mut cut.claim) else { return };
+        let Some(claim) = self.rack_cut.get_claim_mut() else { return };
         let Some(reading) = reading else {
             claim.handle_failure(now, |time| io.witness.get_rollback_guard().has_read_record_since(time));
             io.witness.request_record_read();
             return;
         };
         let had_won = claim.get_state() == ClaimState::Won;
-        claim.handle_reading(now, io.config, sent_at, reading, claimant);
-        if !had_won && claim.get_state() == ClaimState::Won {
-            self.notify_own_rack(io, true);
+        let Some(kind) = claim.handle_reading(now, io.config, sent_at, reading, claimant) else { return };
+        let hop_limit = claim.get_position().get_hop_limit();
+        if kind == NoticeKind::Won && !had_won {
+            self.notify_whole_rack(io, kind);
+        } else if hop_limit > 0 {
+            self.rack_cut.accept_notice(now, io.config, RackNotice { kind, hop_limit });
         }
     }
 
-    /// A claim is recent if it follows the last frame from the other rack. The racks' clocks may differ, so any clock counts
-    /// that a peer there has reported, and the writer's may differ from all of them by a margin.
     fn identify_claimant(&self, io: &MonitorIo, claim: Option<&TakeoverClaim>) -> Claimant {
         let Some(claim) = claim else { return Claimant::None };
         if claim.rack == io.get_rack(io.node_id) {
             return Claimant::OwnRack;
         }
-        // In a one-way cut, the writer's frames still arrive after its claim.
-        let writer_report = io.peers.nodes.get(&claim.writer).map(|peer| peer.detector.get_report());
-        let last_exchange_ms = writer_report
-            .map_or(0, |report| report.extension.unix_ms.saturating_sub(report.silence.as_millis() as u64));
-        if last_exchange_ms > claim.unix_ms && self.rack_cut.is_cut() {
-            return Claimant::OtherRack { is_recent: false };
-        }
-        let now = io.now.monotonic;
-        let margin_ms = io.config.max_clock_offset.as_millis() as u64 * 2;
-        let max_age_ms = io.peers.get_rack_silence(now).as_millis() as u64 + margin_ms;
-        let remote_clocks_ms = io.peers.list_remote_peers().map(|peer| {
-            let silence_ms = peer.detector.get_silence(now).as_millis() as u64;
-            peer.detector.get_report().extension.unix_ms.saturating_add(silence_ms)
-        });
-        let is_recent = remote_clocks_ms.chain([io.now.unix_ms]).any(|clock_ms| {
-            (clock_ms.saturating_sub(max_age_ms)..=clock_ms.saturating_add(margin_ms)).contains(&claim.unix_ms)
-        });
-        Claimant::OtherRack { is_recent }
+        let is_from_earlier_cut =
+            (self.rack_cut.is_cut() || self.rack_cut.silence.is_some()) && io.has_link_worked_since(claim);
+        Claimant::OtherRack { is_recent: !is_from_earlier_cut && io.is_claim_recent(claim) }
     }
 
-    /// Applies a notice of the own rack's takeover, or makes the call that is due.
+    /// Applies the notices of the own rack, or makes the call that is due.
     fn advance_claim(&mut self, io: &mut MonitorIo) {
-        let (now, monitor) = (io.now.monotonic, &self.rack_cut);
-        let Some(cut) = &monitor.cut else { return };
-        let has_notice = monitor.has_takeover_notice(cut.detected_at, io.config);
-        let is_call_due = monitor.get_call_time(io.config).is_some_and(|time| time <= now);
+        let (now, config) = (io.now.monotonic, io.config);
+        let Some(detected_at) = self.rack_cut.cut.as_ref().map(|cut| cut.detected_at) else { return };
+        let kinds = [NoticeKind::Won, NoticeKind::Lost, NoticeKind::Expired];
+        let notices = kinds.map(|kind| Some((kind, self.rack_cut.find_notice(kind, detected_at, config)?)));
         let guard = io.witness.get_rollback_guard();
-        // The replicas must learn from their own calls why they cannot lead.
-        let is_blocked = guard.get_store_loss().is_some() || guard.get_inactive_reason().is_some();
-        let state = match cut.claim.get_state() {
-            ClaimState::Undecided if is_blocked || (is_call_due && !io.config.fail_over_to_one_rack) => {
-                ClaimState::Unused
-            }
-            ClaimState::Undecided | ClaimState::Lost if has_notice && io.config.fail_over_to_one_rack => {
-                ClaimState::Won
-            }
-            state => state,
-        };
-        let own_claim = (is_call_due && state == cut.claim.get_state()).then(|| TakeoverClaim {
-            rack: io.get_rack(io.node_id).into(),
-            writer: io.node_id,
-            unix_ms: io.now.unix_ms,
-        });
         let Some(cut) = &mut self.rack_cut.cut else { return };
-        cut.claim.set_state(now, state);
+        // The replicas must learn from their own calls why they cannot lead.
+        if guard.get_store_loss().is_some() || guard.get_inactive_reason().is_some() {
+            cut.claim.give_up(now);
+        }
+        for (kind, time) in notices.into_iter().flatten().filter(|_| config.fail_over_to_one_rack) {
+            cut.claim.handle_notice(now, config, kind, time);
+        }
         // A batch of register calls can take far longer than a call on the key, by which the losers time the claim.
         let registers = io.witness.get_registers();
         let has_calls = !registers.get_busy_duration(now).is_zero() && registers.is_store_answering(now, Duration::MAX);
         if has_calls || (cut.healed_at.is_none() && cut.are_idle_groups_delayed(now)) {
             cut.claim.record_progress(now);
         }
-        self.rack_cut.lost_at.take_if(|_| state == ClaimState::Won);
-        if let Some(own_claim) = own_claim {
-            io.outputs.push(Output::TakeoverCall { sent_at: now, request: cut.claim.start_call(now, own_claim) });
+        match cut.claim.get_state() {
+            ClaimState::Won => self.rack_cut.lost_at = None,
+            ClaimState::Lost => self.rack_cut.lost_at = self.rack_cut.lost_at.max(notices[1].map(|(_, time)| time)),
+            _ => {}
         }
+        if self.rack_cut.get_call_time(config).is_some_and(|time| time <= now) {
+            self.call_takeover_key(io);
+        }
+    }
+
+    fn call_takeover_key(&mut self, io: &mut MonitorIo) {
+        let (now, Some(cut)) = (io.now.monotonic, &mut self.rack_cut.cut) else { return };
+        if !io.config.fail_over_to_one_rack {
+            return cut.claim.give_up(now);
+        }
+        self.claim_offset_ms = io.compute_claim_offset_ms();
+        let unix_ms = io.now.unix_ms.saturating_add_signed(self.claim_offset_ms);
+        let own_claim = TakeoverClaim { rack: io.get_rack(io.node_id).into(), writer: io.node_id, unix_ms };
+        io.outputs.push(Output::TakeoverCall { sent_at: now, request: cut.claim.start_call(now, own_claim) });
     }
 }
