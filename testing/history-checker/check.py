@@ -134,7 +134,10 @@ class Attempt:
         request = self.request
         self.code = pb.ErrorCode.Name(self.result.code)[11:] if isinstance(self.result, pb.Error) else None
         self.generation = self.result.header.generation
+        self.reported_outcome = self.code and self.result.outcome
+        self.has_wrong_flag = False
         if self.code and self.result.logged_on_one_copy:  # Within its generation, it is as final as any other decline.
+            self.has_wrong_flag = self.result.logged or request.min_copies == 2 or self.code == "INSUFFICIENT_COPIES"
             self.result.logged, self.result.outcome = True, pb.OUTCOME_NOT_APPLIED
         self.may_apply = not self.code or self.result.outcome == pb.OUTCOME_UNKNOWN
         if self.kind == "append":
@@ -1733,7 +1736,9 @@ class HistoryChecker:
                 and not self.repeats_request_for_two_copies(attempt)
             ):
                 self.report("unexpected_error_" + code, "", attempt)
-            prefix = "not applied: " if result.outcome == pb.OUTCOME_NOT_APPLIED else "outcome unknown: "
+            if attempt.has_wrong_flag:
+                self.report("wrong_logged_flag", "", attempt)
+            prefix = "not applied: " if attempt.reported_outcome == pb.OUTCOME_NOT_APPLIED else "outcome unknown: "
             if attempt.status and (
                 attempt.status[0] != STATUS_BY_CODE.get(code, attempt.status[0])
                 or not attempt.status[1].startswith(prefix)
