@@ -27,6 +27,8 @@ Every other process now seals the holder before it leads, so the holder excludes
 
 ## Spacing
 
+This is 0.6.0. [batched-reads.md](batched-reads.md) has what replaced it.
+
 A node spaces its probes by four times the queueing delay that it measures, up to its former share. A token bucket was rejected on paper: it does not help a
 node whose mean rate is above its share, and those have over 1% of the calls. An explicit `probe_budget`, and S3, keep the fixed share.
 

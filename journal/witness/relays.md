@@ -1,5 +1,7 @@
 # Probes that scale
 
+Relays now [batch reads](batched-reads.md) instead of these probes, and replies ask for no spacing.
+
 ## Problem
 
 On 600 separate machines the solo p50 of 0.2.0 was 22.6 ms against 6.9 ms healthy. Every write waited for up to 6 ms of spacing

@@ -14,7 +14,7 @@ use crate::{
     store_capacity::StoreWork,
 };
 
-/// As in the product's relay client.
+/// As in the product's relay client, which also waits that long after the store's reply.
 const OVERTAKING_MARGIN: Duration = Duration::from_millis(30);
 /// Stands for the back-off and the test with which a node selects its next relay.
 const SELECTION_DELAY: Duration = Duration::from_millis(500);
@@ -60,6 +60,8 @@ pub(crate) enum RelayEvent {
     ReceiveReadings(ReadBatch, Vec<RecordReading>),
     /// Happens at the node. The time is that at which the relay has sent its read to the store.
     DeliverReading(NodeRead, Duration, RecordReading),
+    /// Happens at the node, which gives up the reads that it has sent up to this time.
+    LeaveRelay(ProcessKey, Duration),
     Timer,
 }
 
@@ -120,8 +122,15 @@ impl Simulation {
     ) {
         let client = self.store.get_relay_client(process);
         client.check.record_store_reading(key, reading);
-        let is_overtaken = |(_, send_time): &mut (_, Duration)| *send_time + OVERTAKING_MARGIN <= request_time;
-        let overtaken_reads = Vec::from_iter(client.pending_reads.extract_if(.., is_overtaken));
+        let max_send_time = request_time.saturating_sub(OVERTAKING_MARGIN);
+        if client.pending_reads.iter().any(|(_, send_time)| *send_time <= max_send_time) {
+            self.schedule(OVERTAKING_MARGIN, Event::Relay(0, RelayEvent::LeaveRelay(process, max_send_time)));
+        }
+    }
+
+    fn fail_overtaken_reads(&mut self, process: ProcessKey, max_send_time: Duration) {
+        let client = self.store.get_relay_client(process);
+        let overtaken_reads = Vec::from_iter(client.pending_reads.extract_if(.., |(_, time)| *time <= max_send_time));
         if !overtaken_reads.is_empty() {
             client.leave_relay(self.now);
         }
@@ -141,6 +150,7 @@ impl Simulation {
             RelayEvent::DeliverReading(read, batch_time, reading) => {
                 return self.deliver_relayed_reading(read, batch_time, reading);
             }
+            RelayEvent::LeaveRelay(process, max_send_time) => return self.fail_overtaken_reads(process, max_send_time),
             _ if is_killed => return,
             RelayEvent::ReceiveRead(read) => relay.queue.add_request(NodeRead { arrival_time: self.now, ..read }),
             RelayEvent::ReachStore(batch) => return self.queue_relay_batch(index, batch),

@@ -12,7 +12,6 @@ use rand::{
 };
 use tokio::time::{sleep, timeout};
 use twinlog_cas_server::PROCESS_COUNT;
-use twinlog_consensus::GroupId;
 use twinlog_net::Network;
 use twinlog_tools::wait::wait_until;
 use twinlog_witness::{Key, Operation, Outcome, ProcessStatus, Store, WitnessConfig};
@@ -175,7 +174,11 @@ impl<'a> FaultDriver<'a> {
 }
 
 async fn execute_operation(store: &Arc<dyn Store>, operation: Operation) -> Option<Outcome> {
-    match timeout(REQUEST_TIMEOUT, store.execute(vec![(Key::Register(GroupId(0)), operation)])).await {
+    // A read of a node's record alone is batched. Beside another key, it takes the path of the registers.
+    let other_read =
+        (operation == Operation::Read && rand::random()).then(|| (Key::Named("other".into()), Operation::Read));
+    let operations = other_read.into_iter().chain([(Key::Named("records/1/0-1".into()), operation)]).collect();
+    match timeout(REQUEST_TIMEOUT, store.execute(operations)).await {
         Ok(Ok(mut outcomes)) => outcomes.pop(),
         _ => {
             sleep(Duration::from_millis(10)).await;

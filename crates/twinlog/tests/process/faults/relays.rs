@@ -50,3 +50,24 @@ async fn relays_with_tls_carry_the_probes_and_need_the_store() {
     let error = misconfigured.connect(cluster.get_network()).unwrap().get_metadata_summary().await.unwrap_err();
     assert!(error.to_string().contains("list it in witness.relays"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_on_one_copy_read_their_record_through_the_relay() {
+    let setup = ClusterSetup { witness_relays: 1, ..create_setup() };
+    let cluster = TestCluster::start_with_options(&create_options(4, 8, setup)).await;
+    let relay_index = cluster.get_layout().processes.len() - 1;
+    let count_reads = async || {
+        let page = cluster.fetch_monitoring_page(relay_index, "/metrics").await;
+        page.lines()
+            .find_map(|line| line.strip_prefix("twinlog_relay_record_reads_total ")?.parse::<u64>().ok())
+            .unwrap()
+    };
+    let script = cluster.run_scenario(async |driver| {
+        driver.inject_fault("kill --target rack-b").await?;
+        cluster.wait_for_solo_commits().await?;
+        // Without the writes, the two nodes would make under ten reads per second.
+        let min_count = count_reads().await + 10 * CONDITION_TIMEOUT.as_secs();
+        wait_until("the relay to carry the reads", CONDITION_TIMEOUT, async || count_reads().await > min_count).await
+    });
+    assert_every_group_committed_alone(&script.await, 0);
+}
