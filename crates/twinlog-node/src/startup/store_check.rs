@@ -31,7 +31,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_DELAY: Duration = Duration::from_secs(15);
 /// The number of random other nodes whose attestations one step reads.
 const SAMPLE_NODE_COUNT: usize = 4;
-pub(crate) const STORE_WAIT_REASON: &str = "the witness store has restarted while this node was down or is of release 0.5, \
+pub(crate) const STORE_WAIT_REASON: &str = "the witness store has restarted while this node was down or denies its status, \
      and may have been restored from a backup; start another node, or unless it was restored, start this one once with \
      --set witness.trust_restarted_store=true";
 
