@@ -104,6 +104,12 @@ pub struct BenchmarkOptions {
     /// For how long the fault continues after the takeover
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub one_copy_ms: u64,
+    /// The bandwidth of each direction of the rack link in the catch-up [default: unlimited]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    pub link_mbit_per_s: Option<u64>,
+    /// Make each append a transfer to a random account
+    #[arg(long = "transfers", requires = "skip_checks")]
+    pub has_transfers: bool,
     /// The rack that has all preferred leaders
     #[arg(long, value_enum, default_value_t = BenchmarkLeaderRack::A)]
     pub leader_rack: BenchmarkLeaderRack,
@@ -151,6 +157,8 @@ impl BenchmarkOptions {
             },
             client_count: self.client_count as usize,
             request_rate: 0.0,
+            transfer_share: f64::from(u8::from(self.has_transfers)),
+            channel_message_loss: 0.0,
             network_latency: Duration::from_micros(network_latency_us),
             disk_latency: Duration::from_micros(disk_latency_us),
             relay_count: self.relay_count,
@@ -241,7 +249,17 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
     }
 
     simulation.end_all_faults();
+    let link_bytes_per_second = options.link_mbit_per_s.map(|mbit_per_s| mbit_per_s * 125_000);
+    if let Some(bytes_per_second) = link_bytes_per_second {
+        simulation.start_fault(Fault::RackBandwidth { bytes_per_second });
+    }
+    let fence_count = simulation.sum_metric("fences_started")?;
     let catch_up = simulation.run_phase(Simulation::run_until_paired)?;
+    let link_bytes = ["rack_0_link_bytes", "rack_1_link_bytes"].map(|name| simulation.statistics.get_count(name));
+    let link_utilization = link_bytes_per_second.map(|bytes_per_second| {
+        link_bytes[0].max(link_bytes[1]) as f64 / (bytes_per_second as f64 * catch_up.1.duration.as_secs_f64())
+    });
+    let catch_up_fence_count = simulation.sum_metric("fences_started")?.saturating_sub(fence_count);
     let end_time = simulation.now;
     simulation.benchmark_rate = None;
     while simulation.library.has_pending_calls() {
@@ -267,6 +285,8 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
         stall: LatencySummary::summarize_calls(samples, &fault_times).max,
         fencing_duration,
         solo_group_counts,
+        catch_up_fence_count,
+        link_utilization,
     })
 }
 

@@ -69,6 +69,10 @@ pub struct BenchmarkReport {
     pub fencing_duration: Duration,
     /// By rack, the groups whose register names a replica there alone at the end of the fault.
     pub solo_group_counts: [usize; 2],
+    /// The fences that have started during the catch-up.
+    pub catch_up_fence_count: u64,
+    /// The share of a limited rack link that its busier direction has used in the catch-up.
+    pub link_utilization: Option<f64>,
 }
 
 impl BenchmarkReport {
@@ -125,6 +129,8 @@ impl fmt::Display for BenchmarkReport {
             self.one_copy.latencies.p50.div_duration_f64(self.healthy.latencies.p50),
             format_ms(self.fencing_duration),
             format_ms(self.catch_up.duration),
-        )
+        )?;
+        let link = self.link_utilization.map(|share| format!(", {:.0}% of the rack link in use", share * 100.0));
+        writeln!(formatter, "{} fences in the catch-up{}", self.catch_up_fence_count, link.unwrap_or_default())
     }
 }
