@@ -122,6 +122,8 @@ def is_loss_harmless(loss_delay):
         for process_id in process_ids[winning_rack::2]:
             os.kill(process_id, signal.SIGSTOP)
         delay_s = time.monotonic() - healed_at
+        for node_id in range(winning_rack, NODE_COUNT, 2):
+            print(*(f"{line}\n" for line in cluster.list_warnings(node_id) if "the catch-up" in line), end="")
         cluster.inject_fault("wipe", "--target", f"rack-{'ab'[winning_rack]}")
         stop_event.set()
         for thread in threads:

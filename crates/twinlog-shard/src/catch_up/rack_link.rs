@@ -9,18 +9,22 @@ use twinlog_consensus::MonotonicTime;
 
 use super::budget::ByteBudget;
 
-/// 1,000 senders start with 2 Gbit/s together.
-const INITIAL_BYTES_PER_SECOND: f64 = 256e3;
+/// 1,000 senders start with 512 Mbit/s together.
+const INITIAL_BYTES_PER_SECOND: f64 = 64e3;
 /// Keeps the timeouts of a transfer from expiring. 1,000 senders then use 128 Mbit/s.
 const MIN_BYTES_PER_SECOND: f64 = 16e3;
 const MAX_BYTES_PER_SECOND: f64 = 10e9;
 /// One send occupies the node's share of the link for this long, and has at least `MIN_SEND_BYTES`.
 const SEND_DURATION: Duration = Duration::from_millis(1);
-const MIN_SEND_BYTES: usize = 4 << 10;
+const MIN_SEND_BYTES: usize = 2 << 10;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(3);
+/// Keeps the probes, of about 70 bytes each, from filling a narrow link.
+const MIN_BYTES_PER_PROBE: f64 = 600.0;
 /// A probe has waited if its delay exceeds this plus twice the jitter. Busy event loops delay probes too, and commits as much.
-const TARGET_DELAY: Duration = Duration::from_millis(1);
+const TARGET_DELAY: Duration = Duration::from_micros(500);
+/// Until the jitter is measured, a low value would end the first growth at the first noise.
+const INITIAL_JITTER: Duration = Duration::from_millis(1);
 const MAX_JITTER: Duration = Duration::from_millis(4);
 const JITTER_SMOOTHING_DIVISOR: u32 = 16;
 /// This many delayed probes in a row show a queue.
@@ -87,7 +91,7 @@ impl Default for RackLinkPacer {
             undelayed_probe_count: 0,
             delayed_probe_count: 0,
             last_delay: Duration::ZERO,
-            jitter: Duration::ZERO,
+            jitter: INITIAL_JITTER,
         }
     }
 }
@@ -120,8 +124,12 @@ impl RackLinkPacer {
         self.next_probe_at
     }
 
+    fn get_probe_interval(&self) -> Duration {
+        PROBE_INTERVAL.max(Duration::from_secs_f64(MIN_BYTES_PER_PROBE / self.budget.get_rate()))
+    }
+
     pub fn record_probe(&mut self, now: MonotonicTime) {
-        self.next_probe_at = now + PROBE_INTERVAL;
+        self.next_probe_at = now + self.get_probe_interval();
     }
 
     /// Adapts the rate to the `delay` of the probe that was sent at `sent_at`.
@@ -149,7 +157,8 @@ impl RackLinkPacer {
 
     fn get_growth_factor(&self) -> f64 {
         match self.decreased_at {
-            None => INITIAL_GROWTH,
+            // Probes are rarer at a low rate.
+            None => INITIAL_GROWTH.powf(self.get_probe_interval().div_duration_f64(PROBE_INTERVAL)),
             Some(_) if self.undelayed_probe_count <= STEADY_PROBE_COUNT => STEADY_GROWTH,
             Some(_) => SEARCH_GROWTH,
         }

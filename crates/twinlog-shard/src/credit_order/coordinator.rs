@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use twinlog_consensus::{MonotonicTime, NodeId};
 
-use super::message::{RackMessage, RoundId};
+use super::message::{NodeStatus, RackMessage, RoundId};
 use super::{BarrierIo, get_poll_interval};
 
 /// The round is released although debits are missing once no node has advanced for this long. The links of a real partition have
@@ -37,14 +37,18 @@ struct NodeProgress {
 
 impl NodeProgress {
     /// Returns whether the node has advanced.
-    fn record_missing_count(&mut self, missing_count: u64) -> bool {
+    fn record_status(&mut self, status: NodeStatus) -> bool {
+        let NodeStatus { poll_number, missing_entry_count: missing_count, is_sending_chunk, .. } = status;
+        self.poll_number = poll_number;
         self.has_had_missing_entries |= missing_count > 0;
         let Some(previous_count) = self.missing_count.replace(missing_count) else { return true };
-        if missing_count != previous_count {
-            self.setback_count += u32::from(self.is_advancing && missing_count > previous_count);
-            self.is_advancing = missing_count < previous_count;
+        if missing_count > previous_count {
+            self.setback_count += u32::from(std::mem::take(&mut self.is_advancing));
+            return false;
         }
-        missing_count < previous_count && self.setback_count <= MAX_SETBACK_COUNT
+        let has_advanced = missing_count < previous_count || is_sending_chunk;
+        self.is_advancing |= has_advanced;
+        has_advanced && self.setback_count <= MAX_SETBACK_COUNT
     }
 }
 
@@ -92,25 +96,19 @@ impl Coordinator {
         round.requested_at = now;
     }
 
-    pub fn handle_status(
-        &mut self,
-        io: &mut BarrierIo,
-        sender: NodeId,
-        (id, poll_number): (RoundId, u32),
-        missing_count: u64,
-        is_waiting: bool,
-    ) {
+    pub fn handle_status(&mut self, io: &mut BarrierIo, sender: NodeId, status: NodeStatus) {
         self.abandon_idle_round(io);
-        let Some(round) = self.round.as_mut().filter(|round| round.id == id) else { return };
-        let Some(node) = round.nodes.get_mut(&sender).filter(|node| node.poll_number <= poll_number) else { return };
-        node.poll_number = poll_number;
-        if is_waiting {
+        let Some(round) = self.round.as_mut().filter(|round| round.id == status.round_id) else { return };
+        let Some(node) = round.nodes.get_mut(&sender).filter(|node| node.poll_number <= status.poll_number) else {
+            return;
+        };
+        if status.is_waiting {
             round.requested_at = io.now;
         }
-        if node.record_missing_count(missing_count) {
+        if node.record_status(status) {
             round.progress_at = io.now;
         }
-        if missing_count == 0 && !round.is_confirming && round.complete_phase(sender) {
+        if status.missing_entry_count == 0 && !round.is_confirming && round.complete_phase(sender) {
             round.start_phase(true, io.now);
         }
     }

@@ -12,6 +12,20 @@ const ENVELOPE_MARKER: u8 = 0x87;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RoundId(pub u64);
 
+/// The answer to a `Prepare`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NodeStatus {
+    pub round_id: RoundId,
+    /// That of the latest `Prepare`.
+    pub poll_number: u32,
+    /// The entries up to the sender's exposed debits that the other rack lacks. At 0, the followers have marked what they hold.
+    pub missing_entry_count: u64,
+    /// Set while a chunk with such entries is crossing the link, which can take longer than the barrier's timeout.
+    pub is_sending_chunk: bool,
+    /// Repeats a `Request`.
+    pub is_waiting: bool,
+}
+
 /// A message between a coordinator and a node of its rack. It may be lost, repeated or late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RackMessage {
@@ -21,14 +35,7 @@ pub(crate) enum RackMessage {
         round_id: RoundId,
         poll_number: u32,
     },
-    /// The other rack lacks `missing_entry_count` entries up to the sender's exposed debits. At 0, the followers have marked
-    /// what they hold. `is_waiting` repeats a `Request`. `poll_number` is that of the latest `Prepare`.
-    Status {
-        round_id: RoundId,
-        poll_number: u32,
-        missing_entry_count: u64,
-        is_waiting: bool,
-    },
+    Status(NodeStatus),
     Confirm(RoundId),
     /// `is_unchanged` if the sender has exposed nothing, and lost no stream, since its followers marked what they hold.
     Confirmation {
@@ -94,11 +101,16 @@ mod tests {
 
     #[test]
     fn envelope_has_a_fixed_encoding_and_a_checksum() {
-        let message =
-            RackMessage::Status { round_id: RoundId(9), poll_number: 4, missing_entry_count: 300, is_waiting: true };
+        let message = RackMessage::Status(NodeStatus {
+            round_id: RoundId(9),
+            poll_number: 4,
+            missing_entry_count: 300,
+            is_sending_chunk: false,
+            is_waiting: true,
+        });
         let envelope = Envelope { cluster_id: 5, sender: NodeId(6), message };
         let mut bytes = envelope.encode().to_vec();
-        assert_eq!(hex::encode(&bytes[..bytes.len() - 4]), "870506020904ac0201");
+        assert_eq!(hex::encode(&bytes[..bytes.len() - 4]), "870506020904ac020001");
         assert_eq!(Envelope::decode(&bytes), Ok(envelope));
         bytes[4] ^= 1;
         assert!(Envelope::decode(&bytes).is_err() && Envelope::decode(&bytes[..3]).is_err());

@@ -98,9 +98,7 @@ impl CreditOrder {
     pub fn handle_rack_message(&mut self, io: &mut BarrierIo, sender: NodeId, message: RackMessage) {
         match message {
             RackMessage::Request => self.coordinator.handle_request(io),
-            RackMessage::Status { round_id, poll_number, missing_entry_count, is_waiting } => {
-                self.coordinator.handle_status(io, sender, (round_id, poll_number), missing_entry_count, is_waiting)
-            }
+            RackMessage::Status(status) => self.coordinator.handle_status(io, sender, status),
             RackMessage::Confirmation { round_id, is_unchanged } => {
                 self.coordinator.handle_confirmation(io, sender, round_id, is_unchanged)
             }

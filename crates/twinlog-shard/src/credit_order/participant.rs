@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use twinlog_consensus::{MonotonicTime, NodeId};
 
 use super::exposures::ChangeNumber;
-use super::message::{PeerMessage, RackMessage, RoundId};
+use super::message::{NodeStatus, PeerMessage, RackMessage, RoundId};
 use super::{BarrierIo, get_poll_interval};
 
 /// The first nodes of a rack coordinate, and after those the node itself. Its own round times out, so its wait is bounded.
@@ -15,8 +15,10 @@ const MAX_REQUEST_COUNT: usize = 4;
 const MAX_ROUND_COUNT: usize = COORDINATOR_CANDIDATE_COUNT + 1;
 
 /// What the other rack has of the node's exposed debits.
+#[derive(Default)]
 pub(crate) struct NodeSurvey {
     pub missing_entry_count: u64,
+    pub is_sending_chunk: bool,
     /// The nodes that hold entries or snapshots of this one.
     pub follower_node_ids: BTreeSet<NodeId>,
     /// Whether a group with exposed credits reaches the other rack.
@@ -136,10 +138,14 @@ impl Round {
             self.is_status_due |= self.is_prepared;
         }
         if std::mem::take(&mut self.is_status_due) {
-            let missing_entry_count = survey.missing_entry_count.max(u64::from(!self.is_prepared));
-            let (poll_number, is_waiting) = (self.poll_number, survey.is_waiting);
-            let status = RackMessage::Status { round_id, poll_number, missing_entry_count, is_waiting };
-            io.send_in_rack(self.coordinator, status);
+            let status = NodeStatus {
+                round_id,
+                poll_number: self.poll_number,
+                missing_entry_count: survey.missing_entry_count.max(u64::from(!self.is_prepared)),
+                is_sending_chunk: survey.is_sending_chunk,
+                is_waiting: survey.is_waiting,
+            };
+            io.send_in_rack(self.coordinator, RackMessage::Status(status));
         }
         if std::mem::take(&mut self.is_confirmation_due) {
             let is_unchanged = is_unchanged && self.is_prepared;

@@ -1,7 +1,5 @@
 //! Connects the barrier of [`crate::credit_order`] with the groups, the peers and the other nodes of the rack (X23).
 
-use std::collections::BTreeSet;
-
 use twinlog_consensus::{GroupId, LogIndex, Message, MessageBody, ProcessId};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
@@ -127,11 +125,7 @@ impl Shard {
         let context = &mut self.context;
         // A survivor that has restarted knows its exposure only once it is elected again.
         let unelected_count = self.groups.list_groups().filter(|group| group.may_inherit_exposure(context)).count();
-        let mut survey = NodeSurvey {
-            missing_entry_count: unelected_count as u64,
-            follower_node_ids: BTreeSet::new(),
-            is_waiting: false,
-        };
+        let mut survey = NodeSurvey { missing_entry_count: unelected_count as u64, ..NodeSurvey::default() };
         for (group_id, exposure) in Vec::from_iter(context.credit_order.exposures.list_exposures()) {
             if let Some(group) = self.groups.get(group_id) {
                 group.add_to_survey(context, exposure, &mut survey);

@@ -30,7 +30,10 @@ impl Simulation {
         let (group, key) = self.draw_benchmark_key();
         let append = if self.config.transfer_share > 0.0 {
             let (payee_group, payee_key) = self.draw_benchmark_key();
-            let transfer = AppendRequest::new_transfer(Payer::new_external(key), [Credit::new(payee_key, 1).with_group(payee_group)]);
+            let transfer = AppendRequest::new_transfer(
+                Payer::new_external(key),
+                [Credit::new(payee_key, 1).with_group(payee_group)],
+            );
             let records = vec![NewRecord::put("", vec![7; VALUE_BYTES])];
             AppendRequest { records, ..transfer }.with_idempotency_key(self.random.random::<u64>().to_string())
         } else {

@@ -74,7 +74,7 @@ fn rack_cut_of_600_nodes_stays_within_its_bounds() {
     let bounds = Bounds {
         stall_ms: 170,
         one_copy_p50_ms: 12,
-        pairing_ms: 3000,
+        pairing_ms: 500,
         takeover_request_count: 19_000,
         one_copy_request_count: 3_500,
     };
@@ -103,4 +103,15 @@ fn hang_of_the_leader_rack_stays_within_its_bounds() {
         one_copy_request_count: 4_700,
     };
     assert_within_bounds(SCALED_CLUSTER, "--fault rack-hang --skip-checks", &bounds);
+}
+
+#[test]
+fn catch_up_fills_a_limited_link_and_keeps_its_commits_fast() {
+    let command_line = "benchmark --nodes 20 --groups 130 --rate 5000 --clients 4 --hardware dedicated --skip-checks \
+                        --one-copy-ms 3000 --link-mbit-per-s 80";
+    let report = run_benchmark(&BenchmarkOptions::parse_from(command_line.split_whitespace())).unwrap();
+    println!("{report}");
+    assert_eq!((report.count_failed_calls(), report.catch_up_fence_count), (0, 0));
+    assert!(report.link_utilization >= Some(0.7));
+    assert!(report.catch_up.latencies.p99 <= 2 * report.healthy.latencies.p99);
 }

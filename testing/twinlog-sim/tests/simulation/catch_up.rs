@@ -149,6 +149,25 @@ fn long_second_cut_during_the_catch_up_does_not_time_the_barrier_out() -> TestRe
 }
 
 #[test]
+fn chunk_that_takes_longer_than_the_timeout_counts_as_progress() -> TestResult {
+    let mut config = create_config(0, true);
+    config.storage.transfer_chunk_bytes = 1 << 20;
+    (config.group_count, config.max_value_bytes, config.storage.checkpoint_bytes) = (4, 600, 1 << 20);
+    let mut simulation = cut_racks(config, |simulation| {
+        simulation.run_for(20 * SECOND)?;
+        simulation.set_request_rate(0.0);
+        simulation.start_fault(Fault::RackBandwidth { bytes_per_second: 240_000 });
+        Ok(())
+    })?;
+    let start_time = simulation.get_time();
+    simulation
+        .run_until("a group is paired", 4 * SETTLE_TIMEOUT, |simulation| Ok(count_paired_groups(simulation) > 0))?;
+    assert!(simulation.get_time() > start_time + 7 * SECOND);
+    assert_eq!(simulation.sum_metric("credit_barrier_timeouts")?, 0);
+    simulation.finish()
+}
+
+#[test]
 fn stuck_group_delays_the_others_for_a_bounded_time() -> TestResult {
     let faults = [
         Fault::Kill { node_id: 3 },
