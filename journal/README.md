@@ -15,6 +15,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The stall of a takeover](protocol/takeover-preparation.md)
 - [Verdicts that no delay can produce](protocol/false-verdicts.md)
 - [The work after a heal](protocol/heal-storm.md)
+- [A catch-up that the rack link paces](protocol/catch-up-pacing.md)
 - [What delays payments in a catch-up](protocol/catch-up-timeline.md)
 - [Heartbeats in a large cluster](protocol/heartbeats.md)
 - [A late mount, and a flag that is left in place](protocol/late-mounts.md)
@@ -105,6 +106,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Overdue holds after a restore](ledger/overdue-holds.md)
 - [Advancing the repair cursor](ledger/advancing-repair-cursor.md)
 - [Credits wait for both racks](ledger/credits-wait-for-both-racks.md)
+- [Credits cross the rack link after their debits](ledger/credits-after-their-debits.md)
 - [A rebuild stops nothing](ledger/rebuild-stops-nothing.md)
 
 ## Witness

@@ -48,7 +48,26 @@ A group whose follower stays down cannot copy its debits, and its tail waits for
 and counts `credit_barrier_timeouts`. Only the debits of the stuck groups are then missing, until their tails have moved. A node that advances slowly is waited for until 60 s after half of the others were ready,
 or twice their time. The timer does not run while the racks are cut again.
 
+A peer that had failed before the cut is waited for only 1 s. With 5 s, each restart of the only holder in the other rack stopped that group's credits for that long.
+
 A group in a rebuild, or with both replicas in one rack, is not waited for. The loss of its rack takes its whole history.
+
+## What failed
+
+| First version | Found by | Fix |
+|---|---|---|
+| A survivor that had restarted took a holder in the other rack, because that is chosen before the election gives it the exposure. | The simulator's check | A candidate counts as exposed too. |
+| Held entries could take 1/16 of the memory budget. Their release overfilled a small disk, which then never caught up. | An existing test of catch-up in steps | They are limited like entries in flight. |
+| A full follower held its steps for ever, because credits stay exposed while its rack is full. | The same | It holds nothing after one barrier. |
+| Progress was counted in entries, and one chunk took longer than the timeout. **4 of 160 accounts were overdrawn** in one of five runs on real processes. The cause is inferred, since that run kept no logs. | The reproduction, on a busy machine | A chunk in transit counts. |
+| A late duplicate of a status looked like progress. | The test of a stuck group | A status repeats the number of its question. |
+
+## What remains
+
+- The loss of the rack after a barrier that has given up can reverse the credits of the stuck groups. So can the loss of a survivor's disk before it, and a takeover from a tail. Each needs a second fault.
+  A tail in the other rack that is held like a follower's log would close the first case.
+- A follower that restarts between the release and its flush loses what it held. That matters only if the other rack is lost in the same moment.
+- The barrier was not model-checked. Its argument is in `coordinator.rs`, and the simulator checks its result.
 
 ## Where features meet
 

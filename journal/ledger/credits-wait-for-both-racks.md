@@ -43,7 +43,7 @@ Without the debit, the credit can stay only if money is created.
 
 That does not prove that the overdraft of its payee is unavoidable. An order of the catch-up would prevent it, and was rejected for its cost without being built. If the destination waits for all its sources, the credit is lost with its rack instead of reversed. The payee is then not overdrawn, because
 the destination has also lost all its later writes, and the wait has kept those on one copy. One source whose debits fit on no disk of the other rack would keep all its payees' groups there.
-To discard those writes after the loss would delete records that cannot be replaced. `tail_disk_percent = 0` gives up the constraint instead.
+To discard those writes after the loss would delete records that cannot be replaced. `tail_disk_percent = 0` gives up the constraint instead. Release 0.7.0 [builds such an order](credits-after-their-debits.md).
 
 The second case also covered the credits after the rack's return, until 0.7.0. A pair within one rack now counts like a tail there, once any group is placed in both racks
 (`credit_of_a_colocated_group_waits_for_its_replica_in_the_returned_rack`, and `rack_loss_reverses_credit_of_pair_in_one_rack.py`, which fails on 0.6.0).

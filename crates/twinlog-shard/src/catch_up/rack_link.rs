@@ -23,8 +23,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(3);
 const MIN_BYTES_PER_PROBE: f64 = 600.0;
 /// A probe has waited if its delay exceeds this plus twice the jitter. Busy event loops delay probes too, and commits as much.
 const TARGET_DELAY: Duration = Duration::from_micros(500);
-/// Until the jitter is measured, a low value would end the first growth at the first noise.
-const INITIAL_JITTER: Duration = Duration::from_millis(1);
+/// The first queue must exceed the target by this much, because the jitter is not measured yet.
+const FIRST_QUEUE_MARGIN: Duration = Duration::from_millis(1);
 const MAX_JITTER: Duration = Duration::from_millis(4);
 const JITTER_SMOOTHING_DIVISOR: u32 = 16;
 /// This many delayed probes in a row show a queue.
@@ -91,7 +91,7 @@ impl Default for RackLinkPacer {
             undelayed_probe_count: 0,
             delayed_probe_count: 0,
             last_delay: Duration::ZERO,
-            jitter: INITIAL_JITTER,
+            jitter: Duration::ZERO,
         }
     }
 }
@@ -146,7 +146,8 @@ impl RackLinkPacer {
             }
         } else if self.decreased_at.is_none_or(|time| sent_at > time) {
             self.delayed_probe_count += 1;
-            if self.delayed_probe_count >= CONGESTED_PROBE_COUNT {
+            let may_be_noise = self.decreased_at.is_none() && delay <= target + FIRST_QUEUE_MARGIN;
+            if self.delayed_probe_count >= CONGESTED_PROBE_COUNT && !may_be_noise {
                 let decrease = self.decreased_at.map(|_| MIN_DECREASE + delay.div_duration_f64(DRAIN_DURATION));
                 rate *= 1.0 - decrease.map_or(MAX_DECREASE, |decrease| decrease.min(MAX_DECREASE));
                 (self.decreased_at, self.delayed_probe_count, self.undelayed_probe_count) = (Some(now), 0, 0);

@@ -1,0 +1,60 @@
+# A catch-up that the rack link paces
+
+## Problem
+
+In 0.6.0 only the disks and a fixed rate limited a catch-up. 300 senders were guaranteed 78 Gbit/s together, and commits and pings shared the link's queue with them.
+Node N also waited 4 ms times N, so 600 nodes paired after 2.9 s, and 1,950 after 29 s.
+
+No fault could show the first problem. The fault `bandwidth` now gives all processes one FIFO queue for each direction, in a mapped file. The simulator has the same.
+With it, the old code paired no group within 60 s in one run of `rack_cut_then_rack_loss.py`, whose link needs 10 s for the backlog.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| A setting for the link's bandwidth | Nobody knows how many nodes send, or what else uses the link. |
+| A window of bytes for each sender | The smallest useful window, 32 KiB, is 8 ms of queue at 300 senders and 10 Gbit/s. |
+| The round trip of the failure detector's pings | Any frame answers a ping, so a busy link has no sample. It also includes the sender's own loop, which is the busiest. |
+| **A rate for each node that follows the one-way delay of its own probes** | Chosen. |
+
+Chunks of 1 MiB are split into fragments of 1 ms at the node's rate. Smaller chunks would have changed the receiver's requests and the sender's reads.
+Sends within a rack are not paced by delay. Storage keeps its guaranteed rate for the disk, but the link's budget comes after it. The lowest rate is 16 KB/s, plus the new writes of the groups that are behind.
+
+## The controller
+
+A unit test runs 1 to 1,000 senders on a model of the queue, at 0.1 to 100 Gbit/s. These are its worst cases, with up to 4 ms of noise on the probes.
+
+| Variant | Lowest utilization | Highest p95 of the queue (ms) |
+|---|---|---|
+| Decreases of 15% or 50%, and 8% per probe after 32 without delay | 0.75 | 12.5 |
+| A decrease in proportion to the delay | 0.83 | 13.9 |
+| Also 4% after 48 probes | 0.90 | 6.1 |
+| Also a target of 0.5 ms instead of 1, and sends of 2 KiB instead of 4 | 0.85 | 6.2 |
+
+The faster search made all senders overshoot together. The last row lowered the p99 of commits on a simulated link of 120 Mbit/s from 4.7 to 3.0 ms, against 1.9 when healthy.
+A start at 256 KB/s caused failovers on a link with 30 KB/s for each sender. The first noise, before the jitter was measured, ended the fast growth, and one node's catch-up then took 472 ms.
+An initial jitter of 1 ms made that 230 ms, but let the growth overshoot to a queue of 33 ms. So only the first decrease has a margin.
+
+## Many small groups
+
+A round of entries carries any number of groups in one frame and one flush. Snapshots stay one for each group, and are staged together as before. One snapshot for many groups was not built:
+an earlier prototype gained a quarter on eight saturated nodes by lifting all their limits, and a node of the user's size has 13 groups.
+
+The queues of entries and of transfers are now one scheduler with one order. A backfill keeps its own state, because it has one part in flight and a backoff, and uses the same budget of the link.
+
+## Where features meet
+
+| Feature | Effect |
+|---|---|
+| A failover | The queue stays far below the timeouts of pings. The benchmark counts the fences of a catch-up. |
+| One copy with a tail | A backfill or a prefill for the other rack uses the link's budget, in parts of 128 KiB. |
+| A move or rebuild | The same rate applies. Large transfers keep their own limit, so a short outage does not wait for them. |
+| A forced recovery and its repair | Seals and tails are read without the scheduler. A repair of damage uses the bulk connection, and is paced. |
+| Backup and restore | They use the client port, and are not paced. |
+| Retention | A slower transfer delays compaction for longer. |
+| A full disk | Unchanged. |
+| Access lists | None apply to peer connections. |
+| A wrong clock | Probes use monotonic clocks. Their difference cancels, and their drift is forgotten after 4 s. |
+| The rolling upgrade | Probes and fragments need format version 7. Before that, only the fixed rates apply. |
