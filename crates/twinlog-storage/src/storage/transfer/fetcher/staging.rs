@@ -7,7 +7,7 @@ use std::time::Duration;
 use twinlog_consensus::{Entry, GroupId};
 use twinlog_state_machine::verify_entry;
 
-use super::{Chunk, FetchOutcome, Goal, RangeFetcher};
+use super::{Chunk, Download, FetchOutcome, Goal, RangeFetcher};
 use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::key_cache::CacheId;
 use crate::disk::layout::{LayoutExtension, LayoutWriter};
@@ -20,7 +20,7 @@ use crate::storage::timers::Timer;
 use crate::storage::transfer::message::Prefix;
 use crate::{DecodeError, OpenMode};
 
-/// Small downloads wait this long after a job has started, so that many share its files. Each new file costs a commit of
+/// Small downloads wait this long after a job has started, so that many share its files, unless all are received. Each new file costs a commit of
 /// the file system's journal, which delays WAL flushes.
 const STAGING_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,6 +40,7 @@ impl RangeFetcher {
         if !is_stalled
             && context.timers.is_running(Timer::StagingInterval)
             && context.space.get_download_bytes() < segment_bytes / 2
+            && (!self.staging_file_ids.is_empty() || !self.downloads.values().all(Download::is_received))
         {
             return false;
         }
