@@ -23,6 +23,14 @@ The figures are further messages for each append, on virtual time, if calls take
 
 A node that has answered every call late for seconds, and then hangs, is noticed up to 1 s later. Pings keep their rate while a node's window is full and it decides no call, because each answer admits a call of another group.
 
+## The collapse is not shown to be gone
+
+Three alternating pairs of debug builds ran 6,000 payments/s with the nodes on four cores, while the machine's load average rose from 120 to 345. **All six collapsed.**
+Of 35,756 payments, 11, 838 and 6,830 succeeded with the old client, and 375, 94 and 5,100 with the new one. The nodes refused 7,400, 9,200 and 68,700 leader queries, against 13,900, 3,600 and 11,900.
+The machine probably lacked the CPU time for the payments alone, so these runs do not compare the clients. They show a second cause: most calls timed out with an unknown outcome, and almost none got `OVERLOADED`.
+A node counts a call's wait from the read of its socket. With 1,000 connections the queue is probably before that read, so the node spends its time on calls that have expired.
+The next step is to count the wait from the previous read of that connection while the thread is saturated, as for [unary calls](../node/unary-overload.md).
+
 ## A hung node and the other groups
 
 Four nodes were paused in turn for 2 s, under transfers of which half had one payee. No call failed, because their groups fail over.
