@@ -138,6 +138,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The migration of formats 1 to 3](cluster/migration.md)
 - [Placement, moves and the controller](cluster/placement-and-controller.md)
 - [2,000 nodes on one machine](cluster/design-size.md)
+- [The metadata and the status at 2,000 nodes](cluster/calls-to-all-nodes.md)
 - [Revoking a certificate](cluster/revocation.md)
 - [Slow nodes](cluster/slow-nodes.md)
 - [Which disks have a group's writes](cluster/copies-of-a-group.md)
@@ -148,6 +149,8 @@ One file for each design decision, with the options that were tried and their fi
 - [The cost of a call in the client](clients/client-cost.md)
 - [The client under overload](clients/client-overload.md)
 - [Client retries, order and hedging](clients/client-retries.md)
+- [Clients learn of a takeover in one step](clients/takeover-notices.md)
+- [A thousand clients on four nodes](clients/many-clients.md)
 - [The Java client, and the cost of a submission](clients/java-client.md)
 - [Continuing an interrupted `append --records-file`](clients/resumable-import.md)
 - [Late cursor calls](clients/late-cursor-calls.md)
