@@ -43,7 +43,7 @@ pub(crate) struct NodeChannels {
     /// The memory of the outboxes of the groups that the node leads.
     outbox_bytes: usize,
     /// The share of their memory that the other outboxes took at the last check of the groups.
-    pub follower_outbox_percent: u32,
+    follower_outbox_percent: u32,
     next_group_check_at: MonotonicTime,
     /// Set once a replica had a record of a transfer at such a check.
     has_transfers: bool,
@@ -192,6 +192,10 @@ impl NodeChannels {
         let memory_percent = (100 * follower_outbox_bytes / Self::get_max_outbox_bytes(storage).max(1)) as u32;
         self.follower_outbox_percent = memory_percent.max(100 * u32::from(storage.lacks_space_for_outboxes()));
         self.has_transfers |= has_transfers;
+    }
+
+    pub fn get_follower_outbox_percent(&self) -> u32 {
+        self.follower_outbox_percent
     }
 
     /// Returns whether a replica of the node has had a record of a transfer.

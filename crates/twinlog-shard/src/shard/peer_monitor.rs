@@ -190,7 +190,7 @@ impl Shard {
         let producer_limits = context.get_node_producer_limits();
         report.extension.max_group_producer_bytes = producer_limits.max_group_bytes;
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
-        report.extension.follower_outbox_percent = context.channels.follower_outbox_percent;
+        report.extension.follower_outbox_percent = context.channels.get_follower_outbox_percent();
         report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
         report.extension.has_solo_leader = self.generation_check.has_solo_leader;
         let usage = context.storage.get_tail_usage();
