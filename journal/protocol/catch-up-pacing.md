@@ -37,6 +37,9 @@ The faster search made all senders overshoot together. The last row lowered the 
 A start at 256 KB/s caused failovers on a link with 30 KB/s for each sender. The first noise, before the jitter was measured, ended the fast growth, and one node's catch-up then took 472 ms.
 An initial jitter of 1 ms made that 230 ms, but let the growth overshoot to a queue of 33 ms. So only the first decrease has a margin.
 
+A node that is paused after it has read its clock reports too early an arrival. That became the base, every later probe looked 88 ms late, and 9 of 26 runs of
+`time/pause_between_clock_reads_moves_deadlines.py` did not pair within 30 s. The base now needs two consecutive probes.
+
 ## Many small groups
 
 A round of entries carries any number of groups in one frame and one flush. Snapshots stay one for each group, and are staged together as before. One snapshot for many groups was not built:

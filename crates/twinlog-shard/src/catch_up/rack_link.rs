@@ -51,6 +51,7 @@ pub(super) struct BaseDelay {
     /// The minima of the previous and the current period.
     minima_ns: [Option<i64>; 2],
     period_end: MonotonicTime,
+    previous_transit_ns: Option<i64>,
 }
 
 impl BaseDelay {
@@ -60,8 +61,14 @@ impl BaseDelay {
             self.minima_ns = [self.minima_ns[1].filter(|_| now < self.period_end + BASE_DELAY_PERIOD), None];
             self.period_end = now + BASE_DELAY_PERIOD;
         }
-        self.minima_ns[1] = Some(self.minima_ns[1].map_or(transit_ns, |min_ns| min_ns.min(transit_ns)));
-        Duration::from_nanos(transit_ns.abs_diff(self.minima_ns.into_iter().flatten().fold(transit_ns, i64::min)))
+        // A peer that is paused after reading its clock reports too early an arrival. Taken as the minimum, that would make
+        // all later probes look delayed. So two consecutive probes must show a low transit time.
+        if let Some(previous_ns) = self.previous_transit_ns.replace(transit_ns) {
+            let confirmed_ns = transit_ns.max(previous_ns);
+            self.minima_ns[1] = Some(self.minima_ns[1].map_or(confirmed_ns, |min_ns| min_ns.min(confirmed_ns)));
+        }
+        let base_ns = self.minima_ns.into_iter().flatten().fold(transit_ns, i64::min);
+        Duration::from_nanos(transit_ns.abs_diff(base_ns))
     }
 }
 
@@ -235,15 +242,19 @@ mod tests {
         }
     }
 
+    /// Returns the delay of each probe, from the second in which it is measured and its transit time in ms.
+    fn measure_delays_ms<const N: usize>(probes: [(u64, i64); N]) -> [u128; N] {
+        let mut base = BaseDelay::default();
+        probes.map(|(time_s, ms)| base.measure_delay(MonotonicTime(time_s * 1_000_000_000), ms * 1_000_000).as_millis())
+    }
+
     #[test]
     fn base_delay_follows_a_longer_route() {
-        let mut base = BaseDelay::default();
-        let mut measure_ms = |time_s: u64, transit_ms: i64| {
-            base.measure_delay(MonotonicTime(time_s * 1_000_000_000), transit_ms * 1_000_000).as_millis()
-        };
-        assert_eq!(
-            [(0, -70), (1, 80), (2, 80), (4, 80), (5, 83)].map(|(time_s, ms)| measure_ms(time_s, ms)),
-            [0, 150, 150, 0, 3]
-        );
+        assert_eq!(measure_delays_ms([(0, -70), (0, -70), (1, 80), (2, 80), (4, 80), (5, 83)]), [0, 0, 150, 150, 0, 3]);
+    }
+
+    #[test]
+    fn early_timestamp_of_a_paused_peer_does_not_lower_the_base_delay() {
+        assert_eq!(measure_delays_ms([(0, 5), (0, 5), (0, -83), (0, 5), (0, 7)]), [0, 0, 0, 0, 2]);
     }
 }
