@@ -111,6 +111,7 @@ One file for each design decision, with the options that were tried and their fi
 
 ## Witness
 
+- [Batched reads of node records](witness/batched-reads.md)
 - [Batches and a WAL in the CAS service](witness/cas-service-throughput.md)
 - [The CAS service: transport, failover and empty disks](witness/cas-service.md)
 - [Which versions of etcd twinlog accepts](witness/etcd-versions.md)

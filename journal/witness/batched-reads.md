@@ -118,6 +118,9 @@ A storm still delays the reads of etcd, which wait until it has applied every co
 | A wrong clock | No rule reads a wall clock. The service time is a difference on one machine. |
 | The rolling upgrade | A process of 0.6.0 refuses `quorum_read`, and the batch is forwarded, which costs a round trip. A node of either release fails the test of the other's relay, and calls the store. |
 
+The tests cover elections of the store with wiped and restored directories, also beside processes of 0.6.0, a forced recovery behind a relay, a relay for another
+store, and faulty relays in a cut. Two thirds of the simulation's seeds have relays, which covers the other rows only at random. Relays and nodes of different releases had one manual run.
+
 ## What remains
 
 1. On the tunnelled network, 1.8 times the healthy latency needs many relays and two round trips. If the leader replied to the relay directly, after a follower

@@ -59,13 +59,13 @@ impl TestNode {
     }
 }
 
-/// Checks that 200 nodes read their own records through a relay, also after a write and after a forced recovery.
+/// Checks that more nodes than one etcd transaction holds read their own records through a relay, also after a write and after a forced recovery.
 async fn check_reads_through_relay(config: &WitnessConfig) {
     let (mut tasks, network) = (JoinSet::new(), Network::default());
     let relays = vec![start_relay(&mut tasks, config, &network).await];
     let config = WitnessConfig { relays, ..config.clone() };
     let mut nodes = Vec::new();
-    for node_id in 0..200 {
+    for node_id in 0..130 {
         nodes.push(TestNode::start(&mut tasks, &config, &network, node_id).await);
     }
     join_all(nodes.iter().map(TestNode::wait_for_relay)).await;
@@ -130,17 +130,25 @@ async fn node_leaves_a_relay_that_is_slower_than_the_store() {
     let ((_service, config), mut tasks) = (start_service(&directory).await, JoinSet::new());
     let injector = FaultInjector::from_faults(FaultFile::default());
     let relays = vec![start_relay(&mut tasks, &config, &Network::default().with_faults(injector.clone())).await];
-    let delay = DirectionFaults { delay_ms: 400, ..DirectionFaults::default() };
+    let delay = DirectionFaults { delay_ms: 1000, ..DirectionFaults::default() };
     let rule = LinkRule { remotes: config.endpoints.clone(), outbound: delay, inbound: delay };
     let node = TestNode::start(&mut tasks, &WitnessConfig { relays, ..config }, &Network::default(), 0).await;
     node.wait_for_relay().await;
     injector.set_faults(FaultFile { links: vec![rule], ..FaultFile::default() });
     // Like a node, it reads at the store while a probe is overdue.
-    let read_at_store = async || node.witness.execute_record_call(node.key, RecordRequest::Read).await.is_none();
-    tokio::select! {
-        reading = node.witness.probe_record(node.key) => assert_eq!(reading, None),
-        () = wait_until("a read fails", read_at_store) => panic!("a read at the store has failed"),
-    }
+    let probe_record = async { (node.witness.probe_record(node.key).await, Instant::now()) };
+    let read_at_store = async {
+        sleep(Duration::from_millis(50)).await;
+        let start_time = Instant::now();
+        node.witness.execute_record_call(node.key, RecordRequest::Read).await.unwrap();
+        start_time
+    };
+    let ((reading, failure_time), read_start_time) = tokio::join!(probe_record, read_at_store);
+    assert_eq!(reading, None);
+    assert!(
+        failure_time >= read_start_time + Duration::from_millis(30),
+        "a stall of the store would end the use of the relay"
+    );
     assert!(!node.witness.is_relay_in_use());
     node.assert_probe_returns_record().await;
     injector.set_faults(FaultFile::default());
