@@ -14,7 +14,7 @@ and the whole cluster had no snapshot, no backup and no trim. Credits had an exe
 | The controller | 0.31, **0.22** | 0, **0** | 9 of 13, **0 of 46** | 60, **6.7** | 55, **2.2** |
 | Restart with the disk, 0.6.0 | 0.24 | 0 | 0 of 50 | 5.9 | 2.1 |
 
-The script itself keeps 6 s of records. With 6 nodes, `replace-node` changed no holder in 0.6.0, as it did with 8.
+On a far busier machine and a later commit, the longest credits took 0.86, 0.67 and 0.50 s, and the backup lagged 3.1 s. The script itself keeps 6 s of records. With 6 nodes, `replace-node` changed no holder in 0.6.0, as it did with 8.
 
 ## Which tail counts
 
@@ -56,6 +56,9 @@ The cursors lag by one or two sweeps: up to 7 minutes with 4,000 groups, and 67 
 
 - The simulator's checker took a tail of a later generation for a copy of a lost entry. No group without a peer had had a tail on two nodes before.
 - Slow jobs cannot stand for a long copy to a node that leads other groups, because they stall its lookups too.
+- At half the load, the other rack won the cut in `credits_of_a_rebuild_continue_in_and_after_a_rack_cut`, although only the survivor's rack had solo leaders. Credits between the racks then wait for the heal,
+  as beside any dead node. A rebuild makes that known limit far more common, and the claim should weigh solo leaders above clients. That is not built, and the test keeps its first load.
+- On two nodes, the history checker took a tail on the wiped node for a violation. It now allows one from the first wipe or forced recovery on.
 - The backup needed no change. It already withdraws the times that a recovery reuses, and keeps the earlier snapshots, which are then the only copy of that group.
 
 ## Where features meet

@@ -126,3 +126,18 @@ but no run isolated it. No backlog remained once the groups were paired.
 
 The failed calls of 80e3d96d did not recur. No fix is known to have removed their cause, so the known issue stays, at one of six runs.
 0.5.0 failed calls too, in and after the pause of the rack, but only in its run with CPU steal.
+
+## What 0.6.0 added to a transfer on one copy
+
+This list is from the code. No quiet machine was free, so no item has a measured share, and none is removed yet. A profile on a machine with a load of 90 had p50s above 80 ms even when healthy, and proves nothing.
+
+| Where | Added work |
+|---|---|
+| Destination, each delivery | A cold lookup of the channel's `received` row, which a healthy delivery avoids. If it needs the disk, the group's whole inbox waits. Then a second record with the old position. |
+| Source, each acknowledgement | A cold lookup of the `settled` row, by itself instead of in a batch. |
+| Source, each credit | A copy of the debit in the settlement. |
+| Each node, every 250 ms | One iteration checks the repair cursor and the tail's backlog of all its groups. |
+| The cut | Four nodes lead all groups, and the WAL has twice the bytes. Payments, which have none of the above, slowed from 7 to between 9 and 12 ms. |
+
+The first three are the records for a repair (X20), so they can be batched, but not dropped. Commit 3af43595, on the branch `rebuild-experiment`, has two switches for that measurement: `NO_REPAIR_RECORDS=1` bounds their whole cost,
+and `DEFER_LOOKUPS=1` makes the second one batch per settlement. It has only been type-checked.

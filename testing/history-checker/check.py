@@ -334,9 +334,11 @@ class LogChecker:
         )
 
     def list_outcomes(self, request, offset, start, end):
+        # A forced recovery can append an entry from a tail that no read has shown in its own generation.
+        generation = request.generation or self.generation
         return [
             evaluate_append(
-                request, offset, lambda key: self.get_latest(key, offset, trim_point), self.generation, self.records
+                request, offset, lambda key: self.get_latest(key, offset, trim_point), generation, self.records
             )
             for trim_point in self.list_trim_points(self.list_examined_keys(request, offset), offset, start, end)
         ]
@@ -739,6 +741,11 @@ class LogChecker:
             and self.get_max_start(at) > offset
         )
 
+    def may_have_tail(self, at):
+        """Of two nodes, one holds tails only while it rebuilds its replicas."""
+        may_rebuild = self.generation > 1 or at >= self.checker.wipe_time
+        return self.checker.has_tail_budget and (len(self.checker.settings["endpoints"]) > 2 or may_rebuild)
+
     def check_appends(self):
         for attempt in self.appends:
             result, request = attempt.result, attempt.request
@@ -746,7 +753,7 @@ class LogChecker:
                 result.copies not in (1, 2)
                 or result.copies < request.min_copies
                 or result.tail_protected
-                and (result.copies == 2 or not self.checker.may_have_tails)
+                and (result.copies == 2 or not self.may_have_tail(attempt.end))
             ):
                 self.report("too_few_copies", "", attempt)
             if result.deduplicated and not attempt.token and attempt.transport != "client":
@@ -1583,7 +1590,7 @@ class LogChecker:
                     if (
                         attempt.kind == "seal"
                         and result.end_offset > single_copy_offset
-                        and not self.checker.may_have_tails
+                        and not self.may_have_tail(attempt.end)
                     ):
                         self.report("sealed_single_copy", event["kind"], attempt)
                     if (
@@ -1634,9 +1641,8 @@ class HistoryChecker:
             return min((event["start"] for event in self.events if event["kind"] == kind), default=INFINITY)
 
         self.damage_time, self.loss_time, self.full_time = map(get_first_time, ("damage", "loss_allowed", "fill_disk"))
-        self.may_have_tails = (
-            len(self.settings["endpoints"]) > 2 and "storage.tail_disk_percent=0" not in self.settings["node_settings"]
-        )
+        self.has_tail_budget = "storage.tail_disk_percent=0" not in self.settings["node_settings"]
+        self.wipe_time = get_first_time("wipe")
         self.all_clocks_time = get_first_time("step_all_clocks")
         self.clock_time, self.has_recovery = (
             min(get_first_time("step_clock") - 0.1, self.all_clocks_time),

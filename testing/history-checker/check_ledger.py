@@ -141,9 +141,8 @@ class LedgerChecker:
 
     def check_delivery_time(self, debit, source, destination, offset):
         """T5, T11, T32."""
-        if not self.checker.may_have_tails and source.has_one_copy(
-            debit.offset, destination.end.get_first_time(offset + 1)
-        ):
+        applied_at = destination.end.get_first_time(offset + 1)
+        if not source.may_have_tail(applied_at) and source.has_one_copy(debit.offset, applied_at):
             self.report("credit_of_single_copy", f"{source.name}: {format_message(debit)}")
         start, end = source.end.get_first_time(debit.offset + 1), destination.end.get_last_time(offset + 1)
         if (
@@ -306,7 +305,7 @@ class LedgerChecker:
                     "stale_snapshot",
                     f"{name}: group {group} ends at {end_offset}, expected an append's end from {log.end.get_lower(snapshot['start'])} on",
                 )
-            if not self.checker.may_have_tails and log.has_one_copy(end_offset - 1, snapshot["end"]):
+            if not log.may_have_tail(snapshot["end"]) and log.has_one_copy(end_offset - 1, snapshot["end"]):
                 self.report("snapshot_of_single_copy", f"{name}: group {group} ends at {end_offset}")
             if end_offset != bisect.bisect_right(log.logical_times, snapshot["logical_time"]):
                 self.report(

@@ -191,6 +191,26 @@ fn wiped_node_holds_the_tails_of_its_own_groups_in_a_cluster_of_two_nodes() -> T
 }
 
 #[test]
+fn tail_with_the_whole_log_on_a_wiped_node_outlasts_the_survivor() -> TestResult {
+    let config = SimulationConfig { transfer_share: 1.0, has_client_trims: false, ..SimulationConfig::new(0, 2, 1) };
+    let mut simulation = start_cluster(config)?;
+    simulation.inject_fault(Fault::Wipe { node_id: FAILED_NODE_ID }, SECOND);
+    simulation.start_fault(Fault::SlowJobs { node_id: FAILED_NODE_ID, delay: 2 * SECOND });
+    let find_protected_position = |simulation: &Simulation| {
+        let leader = simulation.get_replica(NODE_A, 0)?;
+        leader.get_log().get_position(leader.get_tail_index()).filter(|position| position.index > LogIndex(0))
+    };
+    simulation.run_until("a tail protects the log", SETTLE_TIMEOUT, |simulation| {
+        Ok(find_protected_position(simulation).is_some())
+    })?;
+    let position = find_protected_position(&simulation).unwrap();
+    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+    simulation.finish()?;
+    assert_eq!(simulation.take_statistics().get_count("groups_with_two_copy_loss"), 0, "{position:?}");
+    Ok(())
+}
+
+#[test]
 fn next_holder_of_a_rebuild_needs_no_earlier_entry() -> TestResult {
     let mut rebuild = start_rebuild(0)?;
     rebuild.check_progress()?;
