@@ -15,11 +15,8 @@ pub struct Context<'a> {
     pub witness_round_trip: Duration,
     /// A uniformly random number for jitter. It should differ between groups.
     pub random: u64,
-    /// The holder of a solo epoch that starts in this call. It must be `None` before format version 5.
+    /// The holder of a solo epoch that starts in this call.
     pub holder: Option<ProcessId>,
-    /// Whether a move is withdrawn by a write of the old pair instead of a fence (R11). It must be false before format
-    /// version 5, whose predecessors would take that write for a fence.
-    pub may_restore_pair: bool,
     /// The replica appends to this. The caller must perform the outputs in order, and before it reads the
     /// replica's log from storage.
     pub outputs: &'a mut Vec<Output>,

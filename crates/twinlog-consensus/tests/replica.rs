@@ -74,14 +74,8 @@ impl Driver {
         let commit_index = log.get_last_index();
         let state = RecoveredState { hard_state, log, commit_index, disk_verification: Verification::Verified };
         let (now, config) = (MonotonicTime(0), ReplicaConfig { process_id: LOCAL, store_id: STORE_ID });
-        let context = &mut Context {
-            now,
-            witness_round_trip: ROUND_TRIP,
-            holder: None,
-            may_restore_pair: true,
-            random: 0,
-            outputs: &mut Vec::new(),
-        };
+        let context =
+            &mut Context { now, witness_round_trip: ROUND_TRIP, holder: None, random: 0, outputs: &mut Vec::new() };
         Self { replica: Replica::recover(context, config, state), now, witness_round_trip: ROUND_TRIP }
     }
 
@@ -101,7 +95,6 @@ impl Driver {
         // This jitter is half of the delay.
         let context = &mut Context {
             holder: None,
-            may_restore_pair: true,
             now: self.now,
             witness_round_trip: self.witness_round_trip,
             random: 512,

@@ -61,14 +61,7 @@ impl World {
 
     fn build_context<'a>(&self, index: NodeIndex, outputs: &'a mut Vec<Output>) -> Context<'a> {
         let holder = self.nodes[index].holder.map(|holder| self.get_holder(holder).process_id);
-        Context {
-            now: self.now,
-            witness_round_trip: WITNESS_ROUND_TRIP,
-            random: 0,
-            holder,
-            may_restore_pair: self.may_restore_pair,
-            outputs,
-        }
+        Context { now: self.now, witness_round_trip: WITNESS_ROUND_TRIP, random: 0, holder, outputs }
     }
 
     fn get_replica(&self, index: NodeIndex) -> Result<&Replica, String> {

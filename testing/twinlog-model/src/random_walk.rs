@@ -70,7 +70,6 @@ pub fn check_random_walk(seed: u64, uses_tails: bool) -> Result<(), Counterexamp
     let mut initial_world = World::new(random.random_range(2..=3), delivery);
     initial_world.max_batch_size = random.random_range(1..=3);
     initial_world.returns_value_on_conflict = random.random();
-    initial_world.may_restore_pair = uses_tails || seed.is_multiple_of(2);
     // A planned move needs a healthy group with a learner, which few walks reach by themselves.
     if initial_world.nodes.len() == 3 && seed.is_multiple_of(3) {
         initial_world.apply_setup(WITH_LEARNER).expect("a healthy group breaks no property");

@@ -24,8 +24,6 @@ pub struct World {
     pub returns_value_on_conflict: bool,
     /// Whether a holder ignores a peer's seal while the leader's process runs (T3). Safety must not depend on that.
     pub holders_hear_leaders: bool,
-    /// False for a cluster before format version 5, which withdraws a move by a fence (R11).
-    pub may_restore_pair: bool,
     pub(crate) nodes: Vec<Arc<Node>>,
     pub(crate) holders: Vec<Arc<HolderNode>>,
     pub(crate) tail_use: TailUse,
@@ -49,7 +47,6 @@ impl World {
             max_batch_size: 1,
             returns_value_on_conflict: true,
             holders_hear_leaders: false,
-            may_restore_pair: true,
             nodes,
             holders: Vec::new(),
             tail_use: TailUse::default(),

@@ -81,9 +81,7 @@ impl Replica {
                 leadership.move_phase = None;
                 self.start_subterm(context, mode);
             }
-            MovePhase::Withdrawing { .. }
-                if context.may_restore_pair && self.get_commit_mode() == Some(CommitMode::Moving) =>
-            {
+            MovePhase::Withdrawing { .. } if self.get_commit_mode() == Some(CommitMode::Moving) => {
                 self.restore_old_pair(context)
             }
             MovePhase::Withdrawing { .. } => self.advance_fence(context),

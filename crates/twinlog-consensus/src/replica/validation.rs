@@ -125,7 +125,6 @@ mod tests {
                     witness_round_trip: Duration::ZERO,
                     random: 0,
                     holder: None,
-                    may_restore_pair: true,
                     outputs: &mut outputs,
                 },
             );

@@ -25,7 +25,7 @@ use crate::lifecycle::Lifecycle;
 use crate::peers::{FailureMonitor, PeerTable};
 use crate::scheduler::GroupScheduler;
 use crate::stages::{StageMonitor, WorkTotals};
-use crate::tail::{HolderCandidates, HolderDriver, LinkChangeMonitor};
+use crate::tail::{TailHost, TailIo};
 use crate::time::NodeClock;
 use crate::witness::WitnessDriver;
 
@@ -53,9 +53,7 @@ pub(crate) struct ShardContext {
     pub calls: NodeCalls,
     pub channels: NodeChannels,
     pub witness: WitnessDriver,
-    pub holder: HolderDriver,
-    pub holder_candidates: HolderCandidates,
-    pub link_changes: LinkChangeMonitor,
+    pub tails: TailHost,
     pub scheduler: GroupScheduler,
     pub readiness: readiness::Readiness,
     pub encoder: CommandEncoder,
@@ -68,6 +66,12 @@ pub(crate) struct ShardContext {
 impl ShardContext {
     pub fn get_node_id(&self) -> NodeId {
         self.process_id.replica_id.node_id
+    }
+
+    /// Makes one call on the host of the tails.
+    pub fn step_tails<T>(&mut self, call: impl FnOnce(&mut TailHost, &mut TailIo) -> T) -> T {
+        let Self { now, config, metadata, storage, peers, witness, tails, .. } = self;
+        call(tails, &mut TailIo { now: now.monotonic, config, metadata, storage, peers, witness })
     }
 
     /// Returns the newest format that this node may store and send.

@@ -321,7 +321,6 @@ fn create_context<'a>(
         witness_round_trip: context.witness.get_registers().get_round_trip(),
         random: context.random.next_u64(),
         holder,
-        may_restore_pair: context.get_format_version() >= twinlog_proto::format::ClusterVersion::V5,
         outputs,
     }
 }

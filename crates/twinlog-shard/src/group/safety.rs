@@ -92,7 +92,7 @@ impl Group {
 
     /// Returns whether the tail is in this node's rack, although the peer or another group is in the other.
     pub(super) fn has_local_tail(&self, context: &ShardContext) -> bool {
-        self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
+        self.replica.get_holder().is_some_and(|holder| !context.tails.get_candidates().is_remote(holder))
             && (context.channels.has_group_in_both_racks()
                 || self.replica.get_peer().is_some_and(|peer| context.is_in_other_rack(peer)))
     }

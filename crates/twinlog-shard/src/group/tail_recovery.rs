@@ -90,7 +90,7 @@ impl Group {
         self.seal_wait = Some(wait);
         // Every fenced replica waits like this throughout a rack cut. The end of the suspicion resumes it.
         if is_suspected {
-            context.holder_candidates.watch_node(holder);
+            context.tails.watch_holder(holder);
         } else {
             self.request_reconcile_at_tick(context);
         }

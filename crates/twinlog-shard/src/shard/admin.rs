@@ -55,7 +55,7 @@ impl Shard {
     }
 
     fn delete_archives(&mut self, request: api::DeleteArchivesRequest) -> Result<AdminReply, api::Error> {
-        let archived_tails = self.list_archived_tails();
+        let archived_tails = self.context.tails.list_archived_tails(&self.context.metadata);
         let (storage, group_id) = (&mut self.context.storage, GroupId(request.group));
         if storage.hash_archives(&archived_tails).get(&group_id) != Some(&request.archive_hash) {
             return Err(api::Error::invalid_argument(format!(
@@ -66,7 +66,7 @@ impl Shard {
         tracing::warn!(group = group_id.0, "deleting archived replicas at an operator's request");
         storage.delete_quarantined_replicas(group_id);
         for key in archived_tails.into_iter().filter(|key| key.group_id == group_id) {
-            self.step_holder(|holder, context| holder.delete_tail(context, key));
+            self.context.step_tails(|tails, io| tails.delete_tail(io, key));
         }
         Ok(AdminReply::ArchivesDeleted)
     }

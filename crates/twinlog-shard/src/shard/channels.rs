@@ -42,8 +42,8 @@ impl Shard {
             }
         });
         context.channels.record_group_check(&context.storage, follower_outbox_bytes, has_transfers);
-        if has_transfers && context.holder_candidates.require_other_rack() {
-            context.peers.invalidate_needed_nodes();
+        if has_transfers {
+            context.tails.require_other_rack(&mut context.peers);
         }
         context.storage.delay_compaction(&tail_backlogs);
     }

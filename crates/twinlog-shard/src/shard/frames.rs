@@ -91,7 +91,9 @@ impl Shard {
                     received_at,
                 )
             }
-            Item::TailRequest { group_id, request } => self.handle_tail_request(sender, group_id, request),
+            Item::TailRequest { group_id, request } => {
+                self.context.step_tails(|tails, io| tails.handle_request(io, sender, group_id, request))
+            }
             Item::TailReply { group_id, reply } => self.handle_tail_reply(sender, group_id, reply),
             Item::DamageReport { group_id, first_offset } => {
                 self.handle_damage_report(sender.replica_id.node_id, group_id, first_offset)

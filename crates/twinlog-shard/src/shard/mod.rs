@@ -154,6 +154,7 @@ impl Shard {
             (!self.status_requests.is_empty() || self.feeds.has_due_sessions()).then_some(context.now.monotonic),
             context.storage.get_next_deadline(),
             context.channels.get_next_deadline(),
+            context.tails.get_next_deadline(),
             context.calls.credit_waits.get_next_deadline(),
             context.witness.get_next_deadline(self.get_register_hold()),
             Some(context.failure_monitor.get_next_deadline()),
@@ -311,7 +312,10 @@ impl Shard {
                         .record_flush(self.context.now.monotonic, self.context.storage.get_last_flush_duration());
                     self.handle_writes_durable(sequence);
                 }
-                Event::Tail(event) => self.handle_tail_event(event),
+                Event::Tail(event) => {
+                    let trim_count = self.context.step_tails(|tails, io| tails.handle_storage_event(io, event));
+                    self.context.counters.tail_trims += trim_count as u64;
+                }
                 Event::KeysRead { .. } => unreachable!("the shard looks keys up with read_index"),
                 Event::IndexRead { read_id, result } => self.handle_index_read(read_id, result),
                 Event::RecordsRead { read_id, result } => self.handle_records_read(read_id, result),
@@ -349,7 +353,7 @@ impl Shard {
                 });
             }
         }
-        self.handle_tail_writes_durable(sequence);
+        self.context.step_tails(|tails, io| tails.handle_writes_durable(io, sequence));
         self.answer_durable_admin_requests(sequence);
     }
 
@@ -362,7 +366,7 @@ impl Shard {
         context.adopt_metadata_format_version();
         context.witness.set_metadata(&context.metadata);
         context.channels.set_metadata(&context.metadata);
-        context.holder_candidates.set_metadata(&context.metadata, context.get_node_id());
+        context.tails.set_metadata(&context.metadata);
         self.generation_check.request_check();
         context.clock.set_racks(&context.metadata, context.get_node_id());
         context.peers.invalidate_needed_nodes();

@@ -94,15 +94,14 @@ impl Shard {
         node_ids.extend(self.groups.list_groups().flat_map(|group| group.list_related_replicas()).map(|id| id.node_id));
         node_ids
             .extend(self.groups.list_groups().filter_map(|group| Some(group.replica.get_awaited_holder()?.node_id)));
-        node_ids.extend(context.holder_candidates.list_node_ids().chain(context.holder.list_queried_node_ids()));
-        node_ids.extend(context.link_changes.get_survivor_neighbors());
+        node_ids.extend(context.tails.list_needed_node_ids());
         node_ids
             .extend(self.groups.list_groups().flat_map(|group| list_loss_sources(context, group.id, &group.replica)));
         node_ids.remove(&own_node_id);
         for &node_id in &node_ids {
             context.add_peer(node_id, grace);
         }
-        let leader_node_ids = BTreeSet::from_iter(context.holder.list_leaders().iter().map(|leader| leader.node_id));
+        let leader_node_ids = context.tails.list_leader_node_ids();
         context.peers.set_needed_nodes(own_node_id, node_ids, &paired_node_ids, |id| leader_node_ids.contains(&id));
         context.failure_monitor.clear_peer_deadlines();
         // A connection from an inactive copy of this node would replace that of the process which serves (R17).

@@ -37,7 +37,7 @@ impl Shard {
                 self.log_groups_without_successor();
                 self.context.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
                 // The last record follows these writes, so a reboot leaves the tails verified (T3).
-                self.step_holder(|holder, context| holder.seal_open_tails(context, |_| true));
+                self.context.step_tails(|tails, io| tails.seal_all_tails(io));
                 self.context.witness.begin_stop();
                 let context = &mut self.context;
                 self.groups.for_each_group(|group| group.refuse_parked_calls(context));

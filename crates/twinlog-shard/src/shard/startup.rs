@@ -21,7 +21,7 @@ use crate::hard_state::{decode_hard_state, encode_hard_state};
 use crate::interface::Now;
 use crate::lifecycle::Lifecycle;
 use crate::peers::FailureMonitor;
-use crate::tail::{HolderDriver, HolderIo};
+use crate::tail::TailHost;
 use crate::time::{NodeClock, find_stored_timestamp_ms};
 use crate::witness::{RollbackDriver, WitnessDriver};
 
@@ -72,12 +72,9 @@ impl Shard {
         );
         rollback.start_disk_check(now.monotonic, &setup.replicas);
         let mut peers = Default::default();
-        let holder_io = HolderIo { storage: &mut setup.storage, peers: &mut peers };
         let mut context = ShardContext {
             catch_up: CatchUpScheduler::new(&setup.config),
-            holder: HolderDriver::recover(holder_io, setup.process_id, setup.disk_status),
-            holder_candidates: Default::default(),
-            link_changes: Default::default(),
+            tails: TailHost::recover(&mut setup.storage, &mut peers, setup.process_id, setup.disk_status),
             clock: NodeClock::new(now, setup.config.max_clock_offset, stored_timestamp_ms),
             witness: WitnessDriver::new(registers, probes, rollback),
             config: setup.config,
@@ -108,7 +105,7 @@ impl Shard {
             context.fail_node(format!("the saved state of the node's record is unreadable: {cause}"));
         }
         context.adopt_metadata_format_version();
-        context.holder_candidates.set_metadata(&context.metadata, context.get_node_id());
+        context.tails.set_metadata(&context.metadata);
         context.channels.set_metadata(&context.metadata);
         context.clock.set_racks(&context.metadata, context.get_node_id());
         let mut shard = Self {

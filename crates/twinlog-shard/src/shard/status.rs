@@ -49,15 +49,15 @@ impl Shard {
             let storage_values = storage_metrics.iter().filter(|metric| metric.kind == kind).map(|m| (m.name, m.value));
             values.chain(storage_values).map(|(name, value)| (name.to_owned(), value)).collect()
         };
-        let archived_tails = self.list_archived_tails();
+        let archived_tails = self.context.tails.list_archived_tails(&self.context.metadata);
         let archive_hashes = context.storage.hash_archives(&archived_tails);
         let mut held_tail_groups: Vec<_> = self.get_holder().iterate_tails().map(|tail| tail.key.group_id.0).collect();
         held_tail_groups.dedup();
         let mut status = api::NodeStatus {
             replicas,
             held_tail_groups,
-            retained_tails: self.list_retained_tails(),
-            doubtful_tail_groups: self.list_doubtful_tail_groups(),
+            retained_tails: self.context.tails.list_retained_tails(),
+            doubtful_tail_groups: self.context.tails.list_doubtful_groups(),
             peers: peers.collect(),
             inactive_reason: writer.get_inactive_reason().map(|reason| reason.to_string()).unwrap_or_default(),
             store_loss_reason: writer.get_store_loss().map(|loss| loss.to_string()).unwrap_or_default(),

@@ -52,7 +52,9 @@ impl Shard {
                         }
                     }
                 }
-                RegisterCaller::Holder(group_id) => self.delete_outdated_tails(group_id, reply),
+                RegisterCaller::Holder(group_id) => {
+                    self.context.step_tails(|tails, io| tails.handle_register_reply(io, group_id, reply))
+                }
             }
         }
     }
@@ -81,7 +83,7 @@ impl Shard {
                 self.groups.for_each_group(|group| {
                     group.step_replica(context, |replica, step_context| replica.invalidate_disk(step_context, verdict));
                 });
-                self.step_holder(|holder, context| holder.invalidate_disk(context, verdict));
+                self.context.step_tails(|tails, io| tails.invalidate_disk(io, verdict));
             }
             WitnessEvent::ActivityChanged => context.peers.invalidate_needed_nodes(),
             WitnessEvent::EntriesRecorded { positions, wait_duration } => {

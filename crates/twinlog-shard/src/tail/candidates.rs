@@ -122,7 +122,7 @@ pub(crate) struct HolderCandidates {
 }
 
 impl HolderCandidates {
-    pub fn set_metadata(&mut self, metadata: &ClusterMetadata, own_node_id: NodeId) {
+    pub(super) fn set_metadata(&mut self, metadata: &ClusterMetadata, own_node_id: NodeId) {
         let mut previous = mem::take(&mut self.candidates);
         let local_ids = metadata.list_holder_candidates(own_node_id.0).into_iter().map(|id| (NodeId(id), false));
         let remote_ids = metadata.list_remote_holder_candidates(own_node_id.0).into_iter().map(|id| (NodeId(id), true));
@@ -143,12 +143,12 @@ impl HolderCandidates {
     }
 
     /// Makes the node use its candidates in the other rack. Returns whether it must now connect to them.
-    pub fn require_other_rack(&mut self) -> bool {
+    pub(super) fn require_other_rack(&mut self) -> bool {
         !mem::replace(&mut self.needs_other_rack, true)
     }
 
     /// Returns the nodes to which this node keeps a connection, so that a fence waits for none.
-    pub fn list_node_ids(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_node_ids(&self) -> impl Iterator<Item = NodeId> {
         let candidates = self.candidates.iter().filter(|candidate| self.needs_other_rack || !candidate.is_remote);
         candidates.map(|candidate| candidate.node_id)
     }
@@ -197,7 +197,7 @@ impl HolderCandidates {
     /// Applies the state of the peers. Returns whether the choice or a connection has changed.
     ///
     /// No holder is chosen unless `is_witness_available`, because a pair can leave a plain solo epoch by itself.
-    pub fn update_choice(
+    pub(super) fn update_choice(
         &mut self,
         now: MonotonicTime,
         peers: &PeerTable,
@@ -233,16 +233,22 @@ impl HolderCandidates {
     }
 
     /// Makes [`Self::poll_recovered_holder`] report when `holder` is no longer suspected.
-    pub fn watch_node(&mut self, holder: ReplicaId) {
+    pub(super) fn watch_node(&mut self, holder: ReplicaId) {
         self.watched_holders.insert(holder);
     }
 
-    pub fn poll_recovered_holder(&mut self, peers: &PeerTable) -> Option<ReplicaId> {
+    pub(super) fn poll_recovered_holder(&mut self, peers: &PeerTable) -> Option<ReplicaId> {
         self.watched_holders.extract_if(.., |holder| !peers.is_suspected(*holder)).next()
     }
 
     /// Records that `node_id` was sent the entries of `key` up to `last_index`, which this node writes by `sequence`.
-    pub fn record_append(&mut self, node_id: NodeId, key: TailKey, last_index: LogIndex, sequence: WriteSequence) {
+    pub(super) fn record_append(
+        &mut self,
+        node_id: NodeId,
+        key: TailKey,
+        last_index: LogIndex,
+        sequence: WriteSequence,
+    ) {
         if let Some(Candidate { link: Some(link), timed_append, .. }) = self.find_candidate(node_id) {
             timed_append.get_or_insert(TimedAppend {
                 link_id: link.link_id,
@@ -254,7 +260,7 @@ impl HolderCandidates {
         }
     }
 
-    pub fn record_reply(&mut self, node_id: NodeId, group_id: GroupId, reply: &TailReply) {
+    pub(super) fn record_reply(&mut self, node_id: NodeId, group_id: GroupId, reply: &TailReply) {
         let Some(candidate) = self.find_candidate(node_id) else { return };
         candidate.timed_append.take_if(|append| {
             let is_earlier = match &reply.body {
@@ -266,7 +272,7 @@ impl HolderCandidates {
     }
 
     /// Excludes the node of `holder` from the choice for a while, because a leader replaces it.
-    pub fn record_failure(&mut self, now: MonotonicTime, holder: ProcessId) {
+    pub(super) fn record_failure(&mut self, now: MonotonicTime, holder: ProcessId) {
         let node_id = holder.replica_id.node_id;
         let Some(candidate) = self.find_candidate(node_id).filter(|candidate| now >= candidate.excluded_until) else {
             return;

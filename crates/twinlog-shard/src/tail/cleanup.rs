@@ -14,7 +14,7 @@ const READ_BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::fr
 const QUERY_DURATION: Duration = Duration::from_secs(30);
 
 /// Returns whether a forced recovery has followed the tail of `key`. It then counts as an archived replica (R12).
-pub(crate) fn is_archived(metadata: &ClusterMetadata, key: TailKey) -> bool {
+pub(super) fn is_archived(metadata: &ClusterMetadata, key: TailKey) -> bool {
     key.tail_id.generation.0 < metadata.get_generation(key.group_id.0)
 }
 

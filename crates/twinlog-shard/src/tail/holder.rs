@@ -21,19 +21,19 @@ use crate::witness::WitnessDriver;
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The environment of one call on the holder.
-pub(crate) struct HolderIo<'a> {
+pub(super) struct HolderIo<'a> {
     pub storage: &'a mut Storage,
     pub peers: &'a mut PeerTable,
 }
 
 /// A message between a replica and the holder of the same node.
-pub(crate) enum LocalMessage {
+pub(super) enum LocalMessage {
     Request(TailRequest),
     Reply(TailReply),
 }
 
 /// The tails that this node holds for other nodes.
-pub(crate) struct HolderDriver {
+pub(super) struct HolderDriver {
     holder: Holder,
     executor: OutputExecutor,
     cleanup: CleanupSchedule,
@@ -171,6 +171,11 @@ impl HolderDriver {
         witness: &mut WitnessDriver,
     ) -> Option<(TailKey, RecordPurpose)> {
         self.executor.record_calls.poll_completed_call(now, witness)
+    }
+
+    /// Returns when [`Self::poll_record_call`] has a result without a reply of the witness.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.executor.record_calls.get_next_deadline()
     }
 
     /// Queues the `request` of one of this node's replicas.

@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Tracks the healthy processes of the other rack.
 #[derive(Default)]
-pub(crate) struct LinkChangeMonitor {
+pub(super) struct LinkChangeMonitor {
     last_processes: Vec<ProcessId>,
     next_scan_at: MonotonicTime,
     next_read_at: MonotonicTime,

@@ -3,11 +3,9 @@
 mod candidates;
 mod cleanup;
 mod holder;
+mod host;
 mod link_changes;
 mod reads;
 mod record_calls;
 
-pub(crate) use self::candidates::HolderCandidates;
-pub(crate) use self::cleanup::is_archived;
-pub(crate) use self::holder::{HolderDriver, HolderIo, LocalMessage};
-pub(crate) use self::link_changes::LinkChangeMonitor;
+pub(crate) use self::host::{TailHost, TailIo};

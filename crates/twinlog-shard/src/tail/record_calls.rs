@@ -24,6 +24,10 @@ impl RecordCallQueue {
         self.new_calls.push((key, purpose));
     }
 
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.delayed_takeovers.front().map(|(due_at, _)| *due_at)
+    }
+
     /// Requests the new calls from `witness`, and returns one that has completed.
     pub fn poll_completed_call(
         &mut self,

@@ -30,7 +30,7 @@ impl Group {
         let is_possible = !is_trimmed
             && !progress.is_rejected
             && !self.is_compacting_for_other_follower(context, progress.holder.replica_id)
-            && context.holder_candidates.is_usable(progress.holder)
+            && context.tails.get_candidates().is_usable(progress.holder)
             && context.get_log(self.id).get_first_sendable_index() <= target_index.get_next();
         is_possible.then_some(progress)
     }

@@ -28,14 +28,13 @@ impl Group {
         runs[earlier_count.saturating_sub(1)..].iter().filter_map(|run| run.start.tail.get_holder())
     }
 
-    /// Answers `holder`, whose tail `tail_id` ends at `last` and can no longer be named by the register. Before format version 6
-    /// the query is a rejection, which has no `last`, and the answer covers only the tails of the current generation.
+    /// Answers `holder`, whose tail `tail_id` ends at `last` and can no longer be named by the register.
     pub(crate) fn answer_deletion_query(
         &mut self,
         context: &mut ShardContext,
         holder: ReplicaId,
         tail_id: TailId,
-        last: Option<LogPosition>,
+        last: LogPosition,
     ) {
         self.tail.querying_node_ids.retain(|node_id| *node_id != holder.node_id);
         if self.may_need_tail(context, holder.node_id) {
@@ -44,10 +43,7 @@ impl Group {
         // No repair uses a tail of an earlier generation, so it stays for an export of the lost records.
         let is_kept = tail_id.generation < self.replica.get_generation()
             && !context.storage.list_lost_offsets(self.id).is_empty();
-        let request = match last {
-            Some(last) => self.replica.approve_tail_deletion(tail_id, last),
-            None => self.replica.build_tail_deletion().filter(|request| tail_id < request.tail_id),
-        };
+        let request = self.replica.approve_tail_deletion(tail_id, last);
         if let Some(request) = request.filter(|_| !is_kept) {
             self.send_to_holder(context, holder, request);
         }

@@ -23,7 +23,6 @@ use super::replication::MAX_MESSAGE_BYTES;
 use crate::context::ShardContext;
 use crate::interface::LinkId;
 use crate::lifecycle::Lifecycle;
-use crate::peers::frame::Item;
 
 /// How long a leader waits for a new connection to its holder after the witness has answered. The time for which the
 /// witness was silent is added, up to [`MAX_REDIAL_DELAY`], because the attempts to connect have backed off meanwhile.
@@ -126,11 +125,7 @@ impl Group {
     }
 
     pub(super) fn send_to_holder(&self, context: &mut ShardContext, holder: ReplicaId, request: TailRequest) {
-        if holder == context.process_id.replica_id {
-            context.holder.send_local_request(self.id, request);
-        } else {
-            context.peers.send_to_replica(holder, &Item::TailRequest { group_id: self.id, request });
-        }
+        context.tails.send_request(&mut context.peers, holder, self.id, request);
     }
 
     /// Returns whether the window is closed, so that the group must wait. That bounds the memory of the holder.
@@ -182,7 +177,7 @@ impl Group {
             });
             let (key, sequence) =
                 (TailKey { group_id: self.id, tail_id: request.tail_id }, context.storage.get_last_sequence());
-            context.holder_candidates.record_append(holder.replica_id.node_id, key, last_index, sequence);
+            context.tails.record_append(holder.replica_id.node_id, key, last_index, sequence);
         }
         context.peers.expect_frame(context.now.monotonic, holder.replica_id);
         self.send_to_holder(context, holder.replica_id, request);
@@ -190,7 +185,7 @@ impl Group {
     }
 
     fn needs_other_holder(&self, context: &ShardContext) -> bool {
-        let candidates = &context.holder_candidates;
+        let candidates = context.tails.get_candidates();
         match self.replica.get_holder_progress() {
             Some(progress) => {
                 // A holder that drains or is displaced keeps running, so it stays unless leaving it costs nothing.
@@ -240,7 +235,7 @@ impl Group {
         let now = context.now.monotonic;
         let confirmed_at = *replacement.confirmed_at.get_or_insert(now);
         let start_time = confirmed_at + confirmed_at.duration_since(replacement.requested_at).min(MAX_REDIAL_DELAY);
-        let must_wait = if is_delayed && !is_rejected && context.holder_candidates.is_usable(holder) {
+        let must_wait = if is_delayed && !is_rejected && context.tails.get_candidates().is_usable(holder) {
             // While the witness delays this node's own calls too, another fence would only lengthen its queue.
             let call_duration = context.witness.get_rollback_guard().get_slow_round_trip() * HOLDER_ROUND_TRIPS;
             now < start_time + HOLDER_RECORD_TIMEOUT + call_duration
@@ -266,7 +261,7 @@ impl Group {
             return;
         }
         if let Some(holder) = self.replica.get_holder() {
-            context.holder_candidates.record_failure(context.now.monotonic, holder);
+            context.tails.record_holder_failure(context.now.monotonic, holder);
         }
         context.counters.holder_changes += 1;
         self.step_replica(context, Replica::replace_holder);

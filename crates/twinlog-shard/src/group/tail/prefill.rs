@@ -46,7 +46,7 @@ impl Group {
         let is_remote_move_due = self.is_remote_move_due(context);
         self.replica
             .get_holder()
-            .filter(|holder| context.holder_candidates.is_leaving(*holder) || is_remote_move_due)?;
+            .filter(|holder| context.tails.get_candidates().is_leaving(*holder) || is_remote_move_due)?;
         // Credits wait for the other rack, also while the present tail is incomplete. A learner gets the same entries,
         // but in a rebuild only after the whole log.
         let is_learner_sufficient = self.replica.get_learner().is_some() && !self.is_rebuilding();
@@ -69,7 +69,7 @@ impl Group {
     /// Returns whether the leader can fence with another holder, and its log still has the entries that the peer lacks.
     pub(crate) fn can_move_tail(&self, context: &ShardContext) -> bool {
         self.replica.get_holder().is_some_and(|holder| {
-            context.holder_candidates.has_successor(holder)
+            context.tails.get_candidates().has_successor(holder)
                 || self.find_remote_holder(context).is_some_and(|other| other != holder)
         }) && context.get_log(self.id).get_first_sendable_index() <= self.get_prefill_base(context).get_next()
             && self.has_register(context)

@@ -23,7 +23,7 @@ impl ShardContext {
                 || !self.is_node_active(node_id)
         };
         self.failure_monitor.is_other_rack_lost()
-            || peers.list_remote_node_ids().chain(self.holder_candidates.list_remote_node_ids()).all(is_unusable)
+            || peers.list_remote_node_ids().chain(self.tails.get_candidates().list_remote_node_ids()).all(is_unusable)
     }
 
     /// Returns false for a node that drains, which gets no new replica and no new tail.
@@ -35,11 +35,11 @@ impl ShardContext {
 impl Group {
     /// Returns the holder for an epoch that starts now.
     pub(in crate::group) fn choose_holder(&self, context: &ShardContext) -> Option<ProcessId> {
-        self.find_remote_holder(context).or(context.holder_candidates.get_chosen_holder())
+        self.find_remote_holder(context).or(context.tails.get_candidates().get_chosen_holder())
     }
 
     pub(super) fn find_remote_holder(&self, context: &ShardContext) -> Option<ProcessId> {
-        let holders = context.holder_candidates.get_remote_holders();
+        let holders = context.tails.get_candidates().get_remote_holders();
         // A holder cannot hold back a credit, which a forced recovery would append from its tail (X23).
         if holders.is_empty() || !self.has_transfers(context) || self.may_have_exposed_credits(context) {
             return None;
@@ -97,7 +97,7 @@ impl Group {
                 || self.streams.has_failed_transfer(peer)
                 || self.replica.get_follower_progress(peer).is_none()
         };
-        self.replica.get_holder().is_some_and(|holder| !context.holder_candidates.is_remote(holder))
+        self.replica.get_holder().is_some_and(|holder| !context.tails.get_candidates().is_remote(holder))
             && (self.is_rebuilding() || self.replica.get_peer().is_some_and(has_failed))
     }
 
