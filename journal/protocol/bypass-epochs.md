@@ -89,6 +89,9 @@ The rows for clones and for the forced recovery come from reading the code. T9's
 
 ## What the checks found
 
+All 16 scenarios `bypass-*` pass, with 1,177 to 9.4 million states. They restore A or B from a copy of the disk, A also with its marker or memory, clone A, revert H and restore the store.
+Two were cut down because they did not finish in minutes: the clone of A is elected in the setup, and a restore beside a campaign has no rejoin. The long ones ran before the last small changes to the step-down and to the election.
+
 - `bypass-memory-revert` found [a divergence](../bugs/deposed-survivor-keeps-reverted-entry.md) that any takeover had.
 - One of 150,000 walks found a stall without a bypass, after two restores of the holder. The survivor had found the tail old, but still contested each election, and its terms voided the votes of its peer. It no longer does, and 300,000 walks then passed.
 - The model's probe is always available, so only scripted tests show that a commit waits for a probe or an echo.
