@@ -49,6 +49,9 @@ On a quiet machine with `node-shape-leader-faults`, three runs each, the notices
 | A leading node hangs | 189, 189, 194 | 190, 189, 192 |
 | The leaders' rack hangs | 220, 214, 218 | 210, 211, 219 |
 
+With the [faster detection](../protocol/quiet-takeover.md) too, and all leaders in the preferred rack, the simulated stall at 40 nodes is 57 ms for a cut, 148 for a node's hang and 111 for the rack's.
+At 600 nodes and 2,000 appends/s it is 126 ms, with a p99 of 94 in the worst second. That combination was not measured on real processes here.
+
 ## Not kept
 
 - **Deleting `MAX_PROBES_PER_PERIOD`.** One node that hangs sends no notice, and can lead 1,000 groups.
