@@ -12,6 +12,7 @@ One file for each design decision, with the options that were tried and their fi
 - [When to suspect a peer](protocol/failover-timing.md)
 - [Failover to one rack](protocol/failover-to-one-rack.md)
 - [One claim decides a cut](protocol/takeover-claim.md)
+- [A takeover that leaves the witness to the fences](protocol/quiet-takeover.md)
 - [The stall of a takeover](protocol/takeover-preparation.md)
 - [Verdicts that no delay can produce](protocol/false-verdicts.md)
 - [The work after a heal](protocol/heal-storm.md)

@@ -4,7 +4,7 @@
 
 At 600 nodes, the first 3 s of a cut sent 3,500 calls on the one claim key, 11,800 empty probes, 2,000 fences that had to fail, and 2,700 register batches where 1,200 suffice.
 They all queued with the fences and the first writes. On a busy machine the preferred rack lost 5 of 22 cuts, and one wrong clock let both racks win.
-Followers noticed a hung rack only when a client asked, so that stalled for 197 ms.
+Followers noticed a hung rack only when a client asked.
 
 ## Changes
 
@@ -13,7 +13,8 @@ Followers noticed a hung rack only when a client asked, so that stalled for 197 
 | About 24 *delegates* per rack call the key, and flood each result a few hops. Other nodes call it only if no notice arrives. | The claim only delays fences and campaigns. A rack whose delegates have no writer claims 25 ms later. |
 | A delegate reads the key, and each node pings its rack and its clients, while the timeout runs. | A silence of 20 ms costs one read per delegate. |
 | After the expiry, a losing leader reads its register before it fences, and the nodes do so 0.5 ms apart. | It is a read, which the model scenario `lost-cut` covers. The groups of a dead winner wait one round trip longer, and up to 0.5 s at 2,000 nodes. |
-| Losers probe the witness only while one of their calls is unanswered. | Their periodic record calls still show a silent store. |
+| Losers probe the witness only while a call that they have sent is unanswered, and winners after 400 ms without a register reply. | Their record calls still show a silent store. |
+| A node that writes the claim says so to its neighbours, which then wait 400 ms for the result. | If it fails in that moment, and no other delegate claims, the other rack wins. |
 | The limit on campaign reads applies only to a cut without a winner. | It stays for `fail_over_to_one_rack = false`, where it [gained 1.2 s](../witness/slow-witness.md). |
 | The later pings of a cut may be 10 ms younger than the first. After the own rack's victory, late answers suffice. | The first ping still has its full timeout. |
 | A node pings when steady traffic from the other rack stops for eight mean gaps. | One gap in 3,000 costs a ping. |
@@ -21,6 +22,42 @@ Followers noticed a hung rack only when a client asked, so that stalled for 197 
 | Each frame has its sender's own jitter. | A starved node gets longer timeouts before a peer has measured it. That pays for the previous row. |
 | A writer in the other rack waits 50 ms instead of 75, plus three times the preferred rack's reported lag. | With jitter on all links, a hung preferred rack fails over after up to 450 ms. |
 | An outvoted clock does not stamp a claim. | [The bug](../bugs/wrong-clock-voids-takeover-claim.md) has the details. |
+
+## Results
+
+All figures are from the simulator, which has unlimited CPUs, with one seed unless stated. **No stall was measured on real processes.**
+The commands are `twinlog-sim benchmark --skip-checks` with the arguments in the first column. Times are in ms. The changes were not all measured one by one.
+
+| Arguments | Measure | Before | After |
+|---|---|---|---|
+| `--nodes 40 --groups 267 --rate 12000 --clients 16 --hardware dedicated`, two seeds | Stall of a cut | 73, 70 | 58, 57 |
+| The same, `--fault node-hang` | Stall | 174, 155 | 156, 110 |
+| The same, `--fault rack-hang` | Stall | 148, 146 | 108, 106 |
+| A tenth of 600 nodes on shared machines, `--fault node-hang`, four seeds | Stall | 169 to 202 | 144 to 173 |
+| None: 600 nodes at 150,000/s | p99 of the worst second, and stall | Not measured | 86, 124 |
+| `--rate 2000 --clients 8 --leader-rack both`, before the batched reads and the clients' notices | All fenced after | 370 | 228 |
+| | Calls on the claim, probes and register writes of the losers in the first 1.5 s | 2,538, 5,965, 2,000 | 253, 448, 0 |
+| `--rate 2000 --clients 8 --store etcd --relays 3` | p99 of the worst second | 433 without the notice of a pending claim and the winners' delay of probes | 385 |
+| `--nodes 2000 --groups 40000 --rate 20000 --clients 33` | Stall, without a failed call | 603 without those two | 452 |
+
+At 2,000 nodes the 40,000 fences alone occupy the store for 230 ms. Each node still sends a probe in the detection, and repeats it while the store has a queue.
+
+For false failovers, 40 nodes with a round trip of 2.4 ms ran for 15 s at 2,000 calls/s, with eight seeds. Some were paused again and again, for Pareto-distributed times of up to 300 ms.
+
+| Paused nodes, and the time that they lose | Suspicions before, after | Register writes before, after |
+|---|---|---|
+| Two machines of two nodes, 20% | 89, 58 | 189, 107 |
+| The same, 50% | 130, 68 | 145, 106 |
+| Two machines of four nodes, 35% in pauses from 10 ms | 280, 195 | 248, 202 |
+| Every node, 1% | 72, 78 | 180, 168 |
+
+With four nodes that all lose 30% in such pauses of up to 60 ms, the preferred rack lost 14 of 48 cuts before, and loses 1 now. At 50% and up to 100 ms it lost 3, and loses none.
+It can still lose if it reports no jitter and is then over 50 ms late.
+
+## Not built
+
+- A rack timeout below 50 ms. A pause of the rack link of 40 ms would then fence every group.
+- A vote on a cached register. The leader changes the register at each rejoin, so the follower's version is usually old. A follower needs a read, the vote and the fence.
 
 ## What failed
 

@@ -59,7 +59,8 @@ impl ShardContext {
     fn update_contact_check(&mut self, unanswered_record_call_count: u8) {
         let (now, delay) = (self.now.monotonic, self.config.fence_timeout / 4);
         let previous_check = self.readiness.contact_check.take();
-        let is_answering = self.witness.get_registers().is_store_answering(now, delay)
+        let register_delay = self.failure_monitor.get_register_probe_delay(&self.config, &self.peers, delay);
+        let is_answering = self.witness.get_registers().is_store_answering(now, register_delay)
             && unanswered_record_call_count == 0
             && !self.failure_monitor.awaits_store(now, delay, &self.witness);
         if is_answering || !self.peers.has_suspected_peer() {

@@ -92,6 +92,9 @@ pub(crate) struct ReportExtension {
     /// Set if the other rack has the claim. Release 0.6 takes such a notice for one of a silence.
     #[prost(bool, optional, tag = "50")]
     pub is_lost_claim_expired: Option<bool>,
+    /// Release 0.6 takes this notice for one of a silence too.
+    #[prost(bool, tag = "53")]
+    pub is_claim_pending: bool,
     /// How far the time of the sender's claims is ahead of `unix_ms`. Version 7.
     #[prost(sint64, tag = "51")]
     pub claim_offset_ms: i64,
@@ -117,6 +120,8 @@ pub(crate) struct ReportExtension {
 pub(crate) enum NoticeKind {
     /// The other rack is silent. Each kind makes the recipient ping its own peers there.
     Silence,
+    /// A node of this rack is writing the claim.
+    Pending,
     /// The other rack has the claim.
     Lost,
     /// The other rack no longer renews its claim.
@@ -142,6 +147,7 @@ impl LinkReport {
             (true, _) => NoticeKind::Won,
             (false, Some(true)) => NoticeKind::Expired,
             (false, Some(false)) => NoticeKind::Lost,
+            (false, None) if self.extension.is_claim_pending => NoticeKind::Pending,
             (false, None) => NoticeKind::Silence,
         };
         let hop_limit = self.extension.notice_hop_limit;
@@ -151,6 +157,7 @@ impl LinkReport {
     pub(super) fn set_rack_notice(&mut self, RackNotice { kind, hop_limit }: RackNotice) {
         let is_lost = matches!(kind, NoticeKind::Lost | NoticeKind::Expired);
         self.extension.notice_hop_limit = hop_limit;
+        self.extension.is_claim_pending = kind == NoticeKind::Pending;
         self.extension.is_takeover_notice = kind == NoticeKind::Won;
         self.extension.is_lost_claim_expired = is_lost.then_some(kind == NoticeKind::Expired);
     }

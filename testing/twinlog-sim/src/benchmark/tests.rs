@@ -15,6 +15,7 @@ struct Bounds {
     stall_ms: u128,
     one_copy_p50_ms: u128,
     pairing_ms: u128,
+    /// Those of the nodes. Relays use whatever capacity is left, and `one_copy_request_count` bounds their rate.
     takeover_request_count: u64,
     one_copy_request_count: u64,
 }
@@ -29,14 +30,15 @@ fn assert_within_bounds(cluster_arguments: &str, other_arguments: &str, bounds: 
     assert!(report.stall.as_millis() <= bounds.stall_ms);
     assert!(report.one_copy.latencies.p50.as_millis() <= bounds.one_copy_p50_ms);
     assert!(report.catch_up.duration.as_millis() <= bounds.pairing_ms);
-    assert!((1..=bounds.takeover_request_count).contains(&report.takeover.sum_store_count("requests")));
+    let [rack_a_count, rack_b_count, _] = report.takeover.store_counts["requests"];
+    assert!((1..=bounds.takeover_request_count).contains(&(rack_a_count + rack_b_count)));
     assert!((1..=bounds.one_copy_request_count).contains(&report.one_copy.sum_store_count("requests")));
 }
 
 #[test]
 fn rack_cut_with_the_cas_service_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 160,
+        stall_ms: 150,
         one_copy_p50_ms: 21,
         pairing_ms: 570,
         takeover_request_count: 8_000,
@@ -48,7 +50,7 @@ fn rack_cut_with_the_cas_service_stays_within_its_bounds() {
 #[test]
 fn rack_cut_with_leaders_in_both_racks_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 390,
+        stall_ms: 255,
         one_copy_p50_ms: 27,
         pairing_ms: 540,
         takeover_request_count: 7_500,
@@ -60,10 +62,10 @@ fn rack_cut_with_leaders_in_both_racks_stays_within_its_bounds() {
 #[test]
 fn rack_cut_with_etcd_and_relays_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 1100,
+        stall_ms: 720,
         one_copy_p50_ms: 18,
         pairing_ms: 950,
-        takeover_request_count: 1_300,
+        takeover_request_count: 620,
         one_copy_request_count: 1_500,
     };
     assert_within_bounds(SCALED_CLUSTER, "--store etcd --relays 3 --skip-checks", &bounds);
@@ -72,10 +74,10 @@ fn rack_cut_with_etcd_and_relays_stays_within_its_bounds() {
 #[test]
 fn rack_cut_of_600_nodes_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 170,
+        stall_ms: 155,
         one_copy_p50_ms: 12,
         pairing_ms: 500,
-        takeover_request_count: 19_000,
+        takeover_request_count: 9_800,
         one_copy_request_count: 3_500,
     };
     assert_within_bounds(FULL_CLUSTER, "", &bounds);
@@ -84,7 +86,7 @@ fn rack_cut_of_600_nodes_stays_within_its_bounds() {
 #[test]
 fn hang_of_a_leading_node_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 230,
+        stall_ms: 180,
         one_copy_p50_ms: 6,
         pairing_ms: 200,
         takeover_request_count: 680,
@@ -96,7 +98,7 @@ fn hang_of_a_leading_node_stays_within_its_bounds() {
 #[test]
 fn hang_of_the_leader_rack_stays_within_its_bounds() {
     let bounds = Bounds {
-        stall_ms: 500,
+        stall_ms: 275,
         one_copy_p50_ms: 21,
         pairing_ms: 410,
         takeover_request_count: 6_800,

@@ -220,7 +220,9 @@ impl RackClaim {
         }
         let delay = match (self.state, kind) {
             (ClaimState::Won, NoticeKind::Won) if is_new => self.get_interval(config) * 2,
-            (ClaimState::Lost, NoticeKind::Lost) if is_new => self.get_timeout(config),
+            (ClaimState::Undecided, NoticeKind::Pending) | (ClaimState::Lost, NoticeKind::Lost) if is_new => {
+                self.get_timeout(config)
+            }
             _ => return,
         };
         (self.notice_time, self.next_call_at) = (Some(time), time + delay);

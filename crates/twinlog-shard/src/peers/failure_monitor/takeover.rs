@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::{MonotonicTime, ReplicaId};
-use twinlog_witness_scheduler::{TakeoverClaim, TakeoverReading};
+use twinlog_witness_scheduler::{TakeoverClaim, TakeoverReading, TakeoverRequest};
 
 use super::rack_claim::{ClaimState, Claimant};
 use super::{FailureMonitor, MonitorIo};
@@ -29,7 +29,6 @@ impl FailureMonitor {
     }
 
     /// Returns whether this node's rack has won the claim of the current cut, and no link has returned since.
-    #[allow(dead_code, reason = "the replies to clients do not name the winner yet")]
     pub fn has_won_cut(&self) -> bool {
         self.rack_cut
             .cut
@@ -49,6 +48,19 @@ impl FailureMonitor {
                 ClaimState::Won | ClaimState::Expired | ClaimState::Unused => false,
             }
         })
+    }
+
+    /// Returns for how long register calls may be unanswered before the node probes the store. That is `delay` outside a cut.
+    pub fn get_register_probe_delay(&self, config: &ShardConfig, peers: &PeerTable, delay: Duration) -> Duration {
+        if self.are_register_calls_held(peers) {
+            // The calls have not been sent.
+            Duration::MAX
+        } else if self.has_won_cut() {
+            // The store has just answered the claim, and the probes of a whole rack would queue ahead of its first writes.
+            config.campaign_timeout
+        } else {
+            delay
+        }
     }
 
     /// Returns whether the takeover waits for an answer of the store: to a probe, or for `delay` to a call on the key `takeover`.
@@ -141,7 +153,7 @@ impl FailureMonitor {
     fn advance_claim(&mut self, io: &mut MonitorIo) {
         let (now, config) = (io.now.monotonic, io.config);
         let Some(detected_at) = self.rack_cut.cut.as_ref().map(|cut| cut.detected_at) else { return };
-        let kinds = [NoticeKind::Won, NoticeKind::Lost, NoticeKind::Expired];
+        let kinds = [NoticeKind::Won, NoticeKind::Lost, NoticeKind::Expired, NoticeKind::Pending];
         let notices = kinds.map(|kind| Some((kind, self.rack_cut.find_notice(kind, detected_at, config)?)));
         let guard = io.witness.get_rollback_guard();
         let Some(cut) = &mut self.rack_cut.cut else { return };
@@ -176,6 +188,13 @@ impl FailureMonitor {
         self.claim_offset_ms = io.compute_claim_offset_ms();
         let unix_ms = io.now.unix_ms.saturating_add_signed(self.claim_offset_ms);
         let own_claim = TakeoverClaim { rack: io.get_rack(io.node_id).into(), writer: io.node_id, unix_ms };
-        io.outputs.push(Output::TakeoverCall { sent_at: now, request: cut.claim.start_call(now, own_claim) });
+        let is_first_call =
+            cut.claim.get_state() == ClaimState::Undecided && cut.claim.get_unanswered_duration(now).is_zero();
+        let (request, hop_limit) = (cut.claim.start_call(now, own_claim), cut.claim.get_position().get_hop_limit());
+        // The reply can queue behind the other rack's fences. The nodes that wait for it would add their own calls meanwhile.
+        if is_first_call && hop_limit > 0 && request != TakeoverRequest::Read {
+            self.rack_cut.accept_notice(now, io.config, RackNotice { kind: NoticeKind::Pending, hop_limit });
+        }
+        io.outputs.push(Output::TakeoverCall { sent_at: now, request });
     }
 }
