@@ -36,6 +36,11 @@ Two costs per store were fitted, and the rest of the table below was not. With t
 
 Since each CAS process [answers reads itself](../witness/relays.md), the model has three queues of 31 µs per request. That assumes that the limit was the machine's and not the leader's thread, and it has not been calibrated.
 
+Two traps:
+
+- At first the clients kept the metadata from before the leader rack was set. Their first call for half of the groups was redirected, which looked like a healthy p50 that is 1.2 ms higher with a leader rack.
+- The stall after the hang of one node ranges from 140 to 208 ms over six seeds, with and without that fault of the benchmark. One seed does not show a gain there.
+
 ## What made it affordable
 
 | Change | Effect |

@@ -17,9 +17,32 @@ At 600 nodes those groups were fenced after 379 ms, and on etcd the 6,000 regist
 
 ## Measurements
 
+### The user's shape of a node
+
+`scripts/measure-leader-rack` on a quiet machine of 32 cores, with release builds, alternately: `node-shape-leader-faults --duration-s 42`, three runs each, in ms. No call failed, and there was no violation.
+Both racks ran f320bb68. One rack ran that commit with three changes of prefetching, which had no measurable effect ([commit-path.md](../node/commit-path.md#the-hot-path-of-070)). Its third run lost 4% of its CPU time to the host.
+
+| 40 nodes, 267 groups | Both racks | One rack | Target |
+|---|---|---|---|
+| Stall of the cut | 100, 98, 106 | **70, 79, 74** | 80 |
+| Stall after a leading node hangs | 142, 141, 151 | 173, 151, 151 | 150, missed |
+| Stall after rack-a hangs | 160, 162, 166 | 163, 157, 167 | 150, missed |
+| p99 healthy | 5.2, 4.7, 4.0 | 4.6, 5.0, 6.2 | 10 |
+| p99 on one copy | 6.3, 6.3, 6.3 | 6.3, 6.6, 11.5 | 10 |
+| p99 in the catch-ups of all three faults | 11.5, 10.0, 10.2 | 11.9, 11.9, 19.2 | 10, missed |
+
+The loss of the leader rack costs no more than before, because half of the groups needed an election anyway, and the elections run in parallel. What remains of both hangs is mostly timers: the detection, and the time for which the
+other side leaves a live leader or the preferred rack to act first. In two runs the largest node had 520 MB instead of 68, probably because the leader of the busiest groups passed the threshold for [huge pages](../node/huge-pages.md).
+
+### The simulator
+
+`twinlog-sim benchmark` with the shared hardware and one seed. Each cell is the stall in ms, with both racks and then with one.
+
+SIMTABLE
+
 ### Dense nodes
 
-`scripts/measure-leader-rack` on a quiet machine of 32 cores, with a release build of 8a1d53c3, alternately. Each cell has three runs, in ms. There was no violation.
+The same script and machine, with 8a1d53c3, which is before the faster detection. There was no violation.
 
 | 8 nodes, 4,000 groups | Both racks | One rack |
 |---|---|---|
@@ -31,6 +54,11 @@ At 600 nodes those groups were fenced after 379 ms, and on etcd the 6,000 regist
 | `peak-payments`, 400,000/s: p99 | **14, 12, 18** | 5,000, 5,000, 536. Up to 2.6% of the calls failed. |
 
 The prototype had found a healthy p99 of 93 ms at 150,000/s. That did not repeat on a quiet machine, but four leading nodes have no reserve: they cannot elect 1,000 groups each under that load, nor reach the peak rate.
+
+### The default
+
+One rack wins clearly on sparse nodes and loses clearly on dense ones, so the product keeps both. `cluster init` does not know the load, and takes the replicas per node as its sign: one rack with at least 32 nodes and at most 64 replicas on each.
+The limits lie between the measured shapes (40 nodes with 13 replicas, 2,000 with 40, and 8 with 1,000), and are not measured themselves. On machines that are short of CPU time, the leader rack is as busy in normal operation as in a cut.
 
 ## Where features meet
 

@@ -108,3 +108,18 @@ flushes are fewer and longer. That points to background writes, whose pacing 0.3
 
 In overload these blind appends gained nothing: 184,000 to 282,000/s against 180,000 to 298,000 for 0.2.0 in twelve pairs,
 while the arena's prefetch was off. The shard's thread took about a fifth more per write, and the background half as much.
+
+## The hot path of 0.7.0
+
+Three changes aimed at cache misses in the profile of `shard_bench`, where `sample_end_offset` had 2% and `prepare_command_header` 1.6%: a prefetch of all 2,352 bytes of `Group` instead of 1,280,
+a prefetch of the newest time mark, and the newest end sample inline. **Together they gained nothing, so they were not merged.** CPU time per call in µs, on a quiet machine, alternately:
+
+| `shard_bench` | f320bb68 | With the three changes |
+|---|---|---|
+| Payments, leader | 6.3, 6.6, 5.9 | 6.5, 6.0, 7.4 |
+| Payments, follower | 2.0, 2.1, 1.8 | 2.0, 1.8, 2.2 |
+| Transfers, leader | 20.8, 19.5, 18.8 | 21.9, 19.6, 22.0 |
+| Transfers, follower | 5.0, 4.7, 4.4 | 5.0, 4.5, 5.2 |
+
+The third run with the changes lost CPU time to the host. The expected gain of about 4% is below the spread of these runs, and the longer prefetch may cost what the others save. They were not timed by themselves, nor on whole nodes.
+The next attempt should shrink `Group` instead, and use ten runs. A fourth change skipped a paired leader's step after a flush that commits nothing. It was dropped untimed: two simulations failed with it on a tree that was not tested without it.

@@ -190,6 +190,9 @@ impl BenchmarkOptions {
         let change = MetadataChange::SetLeaderRack(rack.to_owned());
         change.apply_to(&mut metadata).map_err(|error| violation!(Stability, "{error}"))?;
         simulation.store_metadata(metadata);
+        // The existing clients would send each group's first call to its former primary.
+        simulation.library = Default::default();
+        simulation.create_library_clients();
         Ok(simulation)
     }
 
