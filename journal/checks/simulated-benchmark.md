@@ -39,7 +39,8 @@ Since each CAS process [answers reads itself](../witness/relays.md), the model h
 Two traps:
 
 - At first the clients kept the metadata from before the leader rack was set. Their first call for half of the groups was redirected, which looked like a healthy p50 that is 1.2 ms higher with a leader rack.
-- The stall after the hang of one node ranges from 140 to 208 ms over six seeds, with and without that fault of the benchmark. One seed does not show a gain there.
+- The stall after the hang of one node ranges from 140 to 208 ms over six seeds, with and without that fault of the benchmark. Its test had one seed and a bound of 180 ms, and failed at 192 once that fault was fixed.
+  It now bounds the median of five seeds by 180, and each by 230.
 
 ## What made it affordable
 

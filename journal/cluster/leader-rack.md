@@ -38,7 +38,17 @@ other side leaves a live leader or the preferred rack to act first. In two runs 
 
 `twinlog-sim benchmark` with the shared hardware and one seed. Each cell is the stall in ms, with both racks and then with one.
 
-SIMTABLE
+| Cluster | Code | Cut | Hang of rack-a | Hang of rack-b | Hang of a leading node |
+|---|---|---|---|---|---|
+| A tenth of 600 nodes, CAS service | Before the other changes to the takeover | 452, **235** | 444, 474 | 362, **189** | 166, 180 |
+| | f320bb68 | 214, **118** | 254, 224 | 210, **120** | 146, 149 |
+| The same on etcd | Before, without relays | 2,170, **1,103** | 1,415, 1,613 | 1,371, **732** | 175, 210 |
+| | f320bb68, with relays | 1,374, **723** | 1,096, 1,148 | | |
+| 600 nodes, 150,000/s, CAS service | f320bb68 | 216, **124** | 249, 219 | | |
+| 2,000 nodes, 20,000/s, CAS service | f320bb68 | 1,394, **603** | 1,124, 1,077 | | |
+
+In these runs with one rack, the clients began with the former placement ([simulated-benchmark.md](../checks/simulated-benchmark.md)). Without that fault, at 76fc1bfb, 2,000 nodes had 473 for the cut and 1,114 for the hang of rack-a.
+The last column is within the spread of seeds.
 
 ### Dense nodes
 

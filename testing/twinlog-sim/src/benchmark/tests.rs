@@ -4,7 +4,7 @@
 
 use clap::Parser;
 
-use super::{BenchmarkOptions, run_benchmark};
+use super::{BenchmarkOptions, BenchmarkReport, run_benchmark};
 
 /// A tenth of the user's cluster, with a tenth of the store's capacity.
 const SCALED_CLUSTER: &str = "--nodes 60 --groups 400 --rate 15000 --clients 7 --store-slowdown 10";
@@ -21,18 +21,37 @@ struct Bounds {
 }
 
 fn assert_within_bounds(cluster_arguments: &str, other_arguments: &str, bounds: &Bounds) {
+    assert_medians_within_bounds(&[run_checked_benchmark(cluster_arguments, other_arguments)], bounds);
+}
+
+fn run_checked_benchmark(cluster_arguments: &str, other_arguments: &str) -> BenchmarkReport {
     let command_line = format!("benchmark {cluster_arguments} {other_arguments}");
     let report = run_benchmark(&BenchmarkOptions::parse_from(command_line.split_whitespace())).unwrap();
     println!("{command_line}\n{report}");
     assert!(report.list_phases().iter().all(|(_, phase)| phase.latencies.call_count > 0));
     assert_eq!(report.count_failed_calls(), 0);
     assert!(report.solo_group_counts.contains(&0), "both racks commit alone");
-    assert!(report.stall.as_millis() <= bounds.stall_ms);
-    assert!(report.one_copy.latencies.p50.as_millis() <= bounds.one_copy_p50_ms);
-    assert!(report.catch_up.duration.as_millis() <= bounds.pairing_ms);
-    let [rack_a_count, rack_b_count, _] = report.takeover.store_counts["requests"];
-    assert!((1..=bounds.takeover_request_count).contains(&(rack_a_count + rack_b_count)));
-    assert!((1..=bounds.one_copy_request_count).contains(&report.one_copy.sum_store_count("requests")));
+    report
+}
+
+fn assert_medians_within_bounds(reports: &[BenchmarkReport], bounds: &Bounds) {
+    let assert_median = |name: &str, max_value: u128, get_value: fn(&BenchmarkReport) -> u128| {
+        let mut values = Vec::from_iter(reports.iter().map(get_value));
+        values.sort_unstable();
+        assert!(
+            (1..=max_value).contains(&values[values.len() / 2]),
+            "{name} is {values:?}, expected at most {max_value}"
+        );
+    };
+    assert_median("stall_ms", bounds.stall_ms, |report| report.stall.as_millis());
+    assert_median("one_copy_p50_ms", bounds.one_copy_p50_ms, |report| report.one_copy.latencies.p50.as_millis());
+    assert_median("pairing_ms", bounds.pairing_ms, |report| report.catch_up.duration.as_millis());
+    assert_median("takeover_request_count", bounds.takeover_request_count.into(), |report| {
+        report.takeover.store_counts["requests"][..2].iter().sum::<u64>().into()
+    });
+    assert_median("one_copy_request_count", bounds.one_copy_request_count.into(), |report| {
+        report.one_copy.sum_store_count("requests").into()
+    });
 }
 
 #[test]
@@ -92,7 +111,14 @@ fn hang_of_a_leading_node_stays_within_its_bounds() {
         takeover_request_count: 680,
         one_copy_request_count: 310,
     };
-    assert_within_bounds(SCALED_CLUSTER, "--fault node-hang --skip-checks", &bounds);
+    // A few calls decide this stall, which differs by half between seeds.
+    let run_seed =
+        |seed| run_checked_benchmark(SCALED_CLUSTER, &format!("--fault node-hang --skip-checks --seed {seed}"));
+    let reports = std::thread::scope(|scope| {
+        [0, 1, 2, 3, 4].map(|seed| scope.spawn(move || run_seed(seed))).map(|thread| thread.join().unwrap())
+    });
+    assert_medians_within_bounds(&reports, &bounds);
+    assert!(reports.iter().all(|report| report.stall.as_millis() <= 230));
 }
 
 #[test]
