@@ -47,7 +47,7 @@ other side leaves a live leader or the preferred rack to act first. In two runs 
 | 600 nodes, 150,000/s, CAS service | f320bb68 | 216, **124** | 249, 219 | | |
 | 2,000 nodes, 20,000/s, CAS service | f320bb68 | 1,394, **603** | 1,124, 1,077 | | |
 
-In these runs with one rack, the clients began with the former placement ([simulated-benchmark.md](../checks/simulated-benchmark.md)). Without that fault, at 76fc1bfb, 2,000 nodes had 473 for the cut and 1,114 for the hang of rack-a.
+In these runs with one rack, the clients began with the former placement ([simulated-benchmark.md](../checks/simulated-benchmark.md)). Without that fault, at 76fc1bfb, 600 nodes had 130 for the cut and 225 for the hang of rack-a, and 2,000 nodes 473 and 1,114.
 The last column is within the spread of seeds.
 
 ### Dense nodes
