@@ -117,6 +117,7 @@ fn convert_error(error: api::Error) -> Failure {
         // The checks take each refusal for the result of its generation.
         is_not_applied: error.outcome() == api::Outcome::NotApplied || error.logged_on_one_copy,
         logged: error.logged || error.logged_on_one_copy,
+        is_reported_unknown: error.logged_on_one_copy && error.outcome() != api::Outcome::NotApplied,
         deduplicated: error.deduplicated,
         failed_index: error.failed_index,
         leader_address: error.leader_address,

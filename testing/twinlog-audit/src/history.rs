@@ -245,6 +245,9 @@ pub struct Failure {
     pub code: ErrorCode,
     pub is_not_applied: bool,
     pub logged: bool,
+    /// Set for a decline on one copy that the node has reported with an unknown outcome, because it had repeated the call.
+    #[serde(default)]
+    pub is_reported_unknown: bool,
     pub deduplicated: bool,
     pub failed_index: u32,
     pub leader_address: String,

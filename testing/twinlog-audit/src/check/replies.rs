@@ -60,7 +60,8 @@ fn find_error_defect(attempt: &Attempt, failure: &Failure, is_corrupted: bool) -
     };
     let Failure { code, is_not_applied, logged, deduplicated, .. } = *failure;
     let is_replica_read = matches!(attempt.request, Request::Read { source: ReadSource::Replica, .. });
-    let expected_prefix = if is_not_applied { "not applied: " } else { "outcome unknown: " };
+    let expected_prefix =
+        if is_not_applied && !failure.is_reported_unknown { "not applied: " } else { "outcome unknown: " };
     let has_status_message = code != Unspecified && !attempt.route.uses_batch;
     let defects = [
         (
