@@ -1,0 +1,72 @@
+# Review of the tests that changed for 0.7.0
+
+A model that wrote none of the changes read the diff from 0.6.0 (5ea4e595) to f8c842d9. It ran no test, so each verdict comes from
+reading. A changed test must be as strict as before, or have tested only something that was removed on purpose: running at format
+versions 4 and 5, programs of releases before 0.6, empty relay probes and their requested spacing, and the stagger, ramp and queues of the old catch-up.
+
+## Weaker
+
+The rows are in the order of their importance. None was restored at f8c842d9.
+
+| Test | What changed | Verdict | What would restore it |
+|---|---|---|---|
+| `lose_rack_while_node_is_down` (simulation, `transfers.rs`) | It lost the rack 5 s after node 3 returned. It now first waits up to 15 s for the pairs of node 3, because the barrier waits for the node that is down. | **Weaker.** The fault was moved past the new delay, in which those groups stay on one copy. | Keep both schedules. In the earlier one, assert what the manual promises for a loss during the barrier. |
+| `drain_of_the_only_intact_copy_loses_nothing` | The drain gets 15 s before `finish`, which allows 15 s of its own. The change came with the new catch-up, whose commit gives no reason for it. | **Weaker** in time. The checks for lost data are the same. | Remove the wait, or explain why the drain is now slower and bound that time. |
+| `torn_tail_is_dropped_and_later_writes_survive`, `corruption_in_the_last_frame_makes_the_disk_old`, `no_corrupt_body_of_another_record_costs_an_entry` and the other loop over versions in `wal_links.rs` | They lost their cases of versions 4 and 5. | **Weaker.** `twinlog migrate` and the first start after it still read a WAL with one copy, and one of version 4 without record seeds. These tests no longer tear or corrupt such a file. | Tear and corrupt the last frame of the fixtures `version-4` and `version-5`, and migrate them. |
+| `scripts/tail-faults`, deleted | The episode `holders` of the history checker replaces it. | **Weaker.** That episode wipes, restores, clones and corrupts no node. Other episodes do so, but the script aimed each fault at a survivor and at a holder. `restore-beside-killed-survivor` tested T9 on real processes, and T9 has changed in this release. | Add those faults to `holders`, with a holder as the target, and add a reproduction for T9. |
+| `rack_loss_reverses_credit_of_pair_in_one_rack.py` and its control | `shop_balance == 101` became `shop_balance >= paid_balance`, which is 1 while the credit waits. | **Weaker.** It rightly accepts a credit that was never applied. But the control, which loses no disk, now also passes if that credit never arrives. | Make the control wait for 101. |
+| The hold checker (`checker/transfers.rs`) | A deadline may move back, a new hold may be shorter, and a capture may follow the deadline, each by up to the offset between two nodes' clocks. An early expiry by the clients' clocks is a new violation. | **Weaker** where the clocks are equal. The offset is estimated from the fastest call of each node in the same history. A difference above 30 ms enables the tolerance, also if a delay or a wrong timestamp has caused it. | Allow no tolerance for a cluster on one machine without a clock fault, and bound it by `max_clock_offset` otherwise. |
+| `fallback_from_silent_relays_stays_within_the_budget_of_the_store`, deleted | Its scheduler no longer knows relays. | **Weaker.** The manual still promises that the fallback keeps the budget spacing. `node_probes_the_store_while_its_relay_fails` has only a lower bound, and the reader found no other test. | Assert an upper bound on the store's reads while a relay hangs. |
+| `node_that_reaches_only_its_relay_serves_nothing` | A read before the cut now satisfies `relayed_reads > 0`. | **Weaker.** It no longer shows that the relay works during the cut. Its name is no longer true either: see [promise 4](#promise-4). | Count from the cut, require one successful read in it, and rename the test. |
+| `checkpoint_replaces_the_wal_files_from_before_a_migration`, `first_write_after_a_migration_has_two_copies` | They compared a restarted node with the model's log. They now compare two results of the offline reader. | **Weaker.** Neither starts a node on the corrupt disk, or checks its `DiskStatus`. | End with `assert_log_is_whole` for `NEW_GROUP`. |
+| `transfer_above_the_size_limit_is_refused` | It no longer repeats an oversized transfer that version 5 had accepted. | **Weaker.** A migrated cluster can get that repeat, and `decide_append` still answers it before it checks the size. | Repeat an applied idempotency key with an oversized request, and expect no error about the size. |
+| `last_node_resynchronizes_as_early_as_the_first` | It expected four solo groups, and now expects none. | The stagger was removed on purpose. But the test also passes if node 198 has never led. | Assert the four solo groups before the cut ends. |
+| `fields_that_a_command_of_release_0_1_has_dropped_are_restored_beside_its_edit` | It compares five fields instead of the whole metadata. | Slightly weaker | Compare all fields except those that an edit now adds. |
+| `Fixture::finalize_upgrade` | It no longer checks the previous version, or the text for a finalized cluster. | Slightly weaker. `finalization_needs_every_node_and_disturbs_no_link` checks both, but not after a migration. | Expect the exact text. |
+| `finalization_requires_a_grant_of_ids_for_each_name_that_writes`, deleted | The check moved to `migrate`, and the transfer fixtures test its refusal. | Slightly weaker. No test shows that a grant of `id` ends the refusal. | Migrate metadata that has such a grant. |
+| `remote_holders_are_spread_over_the_machines_of_the_other_rack` | Exact lists became a property of each list. | Slightly weaker. It passes if all nodes get the same holders. | Bound how often one node is the first candidate. |
+
+## As strict, or removed on purpose
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `faults::relays` | It has four nodes and kills a rack, and tests a relay with a read. | As strict. Only a leader with a holder commits through a relay. The faults and assertions are the same. |
+| `cas_service::random_faults` | The key is a node record, and half of the reads are batched. | As strict. The seeds, faults and checker are the same, and it covers both paths. `rand::random` selects the path, not the seed. |
+| `node_probes_the_store_while_its_relay_fails`, `relay_without_the_store_lets_no_write_be_acknowledged`, `relay_answers_no_probe_once_the_processes_are_cut_from_each_other`, the relay's certificate | Reads replace empty probes. | As strict or stricter. A relay may now read records and identities, and seven other requests must fail. |
+| `leaders_with_a_holder_overlap_their_probes_on_a_slow_store_and_rarely_write` | It divides by the two leading nodes, not by all four. | As strict. The old divisor was wrong. For each leader, the lower bound rose from 20 to 30 calls, and the upper bounds are the same. |
+| `claim_stays_with_its_rack_if_its_writer_alone_has_a_wrong_clock` | It is no longer ignored, has a clock that is ahead too, and runs at version 7 instead of 5. | Stricter. It does not assert that node 2 lacks a link to node 1, which is now a candidate for its remote holder. The fix needs version 7, and version 6 has no test. |
+| `loss_of_the_rack_of_a_colocated_group_conserves_money_after_a_trim_of_its_partner`, `pair_in_one_rack_lacks_repair_cursor.py` | The other rack is down during the transfer. | As strict. Otherwise the credit now waits, which a new test checks. |
+| The tables of `policy/failover.rs` and `policy/rack.rs` | Shorter delays | As strict. They state the new timers exactly. |
+| The checkers of the simulator, the audit and the load | `logged_on_one_copy` counts as `logged` within a generation. A tail of a later generation must contain the entry. | As strict or stricter. Only a benchmark can skip the checks. The exception for `max_format_version == 0` is dead, because the copier never sends that. |
+| The model | A holder's record calls are steps of their own. Two properties are new. | Stricter. The exception to the property of two copies, and the limit on swapping a holder's memory, apply only with a bypass. No existing scenario has a smaller budget. |
+| The mutations | Patterns follow the code. Two were removed with their code, and have successors. | As strict, if each is still caught. None was run. |
+| `read_logs` in `migration.rs` | It skips `DAMAGED_GROUP`. | As strict. Only the newly added fixtures have that group. |
+| The other tests that lost a case of version 4 or 5, the 33 deleted reproductions, three golden files, and the tests of `ProbeQueue` and `policy/catch_up.rs` | Deleted, or moved to versions 6 and 7 | Removed on purpose. Every name after `Covered by` in a remaining reproduction exists. |
+| The reproductions that start with release 0.4 or 0.5 | They migrate instead of upgrading in turn. | As strict. Three `late_mount_*` scripts ignore a failure of `finalize-upgrade`, without which their empty node does not join. |
+| `workloads/machines-design-size.toml` | Another seed, 1,950 nodes, 33 clients, 400,000 keys, a shorter run, repeats and an explicit timeout | It is a benchmark without limits. Its figures are not comparable with earlier runs. |
+| `#[ignore]` | Four new tests need etcd. One expected failure was fixed, and one went with version 5. | No existing test is newly ignored. |
+
+## Promise 4
+
+The promise is: if neither replica can reach either the other replica or the witness, writes are refused or delayed, never acknowledged.
+A node that reaches only its relay now serves until its own call to the store has had no answer for 0.5 s.
+
+**That keeps the promise.** Each acknowledgement still needs a linearizable read that the store has answered, and that started after the write
+arrived. The 0.5 s are no lease: they only decide whether that read may pass through a relay. A relay that has lost the store answers nothing, and
+the checkers of 0.6.0 already counted a relay that reaches the store as contact. A write without a holder needs a write of the record, which no relay carries.
+
+- The time counts from the node's next call, not from the cut. So reads continue for up to a period plus 0.5 s, and writes with a holder for about a quarter of a period plus 0.5 s.
+- In those further 0.5 s, a node acknowledges writes although it cannot write its record. In 0.6.0 it acknowledged none then. So a survivor that is reverted
+  with its memory, and does not reach its holder, can lose up to 0.5 s more of writes. The words "could not write the store" in
+  [guarantees.md](../../docs/reference/guarantees.md) cover the case, but the window is wider, and the page does not say so.
+- No scripted test covers writes. `run_relay_script` has two nodes, and so no holder, and `faults::relays` cuts the relays off together with the nodes.
+  A test needs four nodes, a cut of only the nodes from the store, and a deadline for the last acknowledgement.
+
+## What was read
+
+The reader read the changed lines of the Rust tests in `crates/`, of their inline test modules, of the simulator's tests and checker, the
+audit, the load's checker, the mutations, the workloads, `.ci/` and the modified reproductions. It read the model's diff except the last hunks of `holders/mod.rs`.
+
+Of the deleted reproductions it read only the headers, and of `scripts/tail-faults` only the list of faults. It did not read the new tests,
+except to find a successor, nor the simulator's network, store and client library, `scripts/run-machine`, the examples of `twinlog-witness`, or a few
+lines of the restore tests and the client's mock cluster. It read the product's code only where a verdict needed it.
