@@ -25,7 +25,20 @@ Followers noticed a hung rack only when a client asked.
 
 ## Results
 
-All figures are from the simulator, which has unlimited CPUs, with one seed unless stated. **No stall was measured on real processes.**
+`node-shape-leader-faults`, without its last fault, ran three times for each commit, alternately, on a quiet 32-core machine without LTO. No run had a failed call or a violation.
+The later commit also has the other changes of that time. Times are in ms.
+
+| Measure | c8d5feb7 | f8c842d9 | Target |
+|---|---|---|---|
+| Stall of the cut | 86, 86, 82 | 73, 74, 71 | 80 |
+| Stall after a leading node hangs | 212, 190, 191 | 150, 152, 150 | 150 |
+| Stall after the leaders' rack hangs | 225, 221, 221 | 174, 169, 181 | 150, **missed** |
+| p99 in the catch-up | 10.1, 11.5, 10.1 | 11.6, 11.6, 14.2 | 10, **missed** |
+| Paired after the cut | 155, 148, 154 | 210, 220, 218 | |
+
+The cause of the slower catch-up was not measured. Nor was it traced why a hung rack takes 65 ms longer than in the simulator.
+
+The remaining figures are from the simulator, which has unlimited CPUs, with one seed unless stated.
 The commands are `twinlog-sim benchmark --skip-checks` with the arguments in the first column. Times are in ms. The changes were not all measured one by one.
 
 | Arguments | Measure | Before | After |
