@@ -25,7 +25,7 @@ const MIN_BYTES_PER_PROBE: f64 = 600.0;
 const TARGET_DELAY: Duration = Duration::from_micros(500);
 /// The first queue must exceed the target by this much, because the jitter is not measured yet.
 const FIRST_QUEUE_MARGIN: Duration = Duration::from_millis(1);
-const MAX_JITTER: Duration = Duration::from_millis(4);
+const MAX_JITTER: Duration = Duration::from_millis(15);
 const JITTER_SMOOTHING_DIVISOR: u32 = 16;
 /// This many delayed probes in a row show a queue.
 const CONGESTED_PROBE_COUNT: u32 = 3;
@@ -34,6 +34,8 @@ const INITIAL_GROWTH: f64 = 1.25;
 const STEADY_GROWTH: f64 = 1.01;
 const SEARCH_GROWTH: f64 = 1.04;
 const STEADY_PROBE_COUNT: u32 = 48;
+/// After this many, the rate is far above that of the last queue, and grows as at first.
+const RESTART_PROBE_COUNT: u32 = 81;
 /// Added for each such probe, so that the shares of the senders converge.
 const INCREMENT_BYTES_PER_SECOND: f64 = 2e3;
 /// A queue lowers the rate by the first share, and by a further one that empties it within `DRAIN_DURATION`. The first queue halves it.
@@ -78,8 +80,9 @@ pub(super) struct RackLinkPacer {
     next_probe_at: MonotonicTime,
     /// Set if a send has used up the budget since the last increase. Otherwise a higher rate would be untested.
     is_rate_limiting: bool,
-    /// Probes from before this time do not show the effect of the last decrease.
-    decreased_at: Option<MonotonicTime>,
+    has_decreased: bool,
+    /// When the last delayed probe that counted was answered. One stall of an event loop delays all that were sent before.
+    delay_counted_at: MonotonicTime,
     undelayed_probe_count: u32,
     delayed_probe_count: u32,
     last_delay: Duration,
@@ -94,7 +97,8 @@ impl Default for RackLinkPacer {
             last_send_at: MonotonicTime(0),
             next_probe_at: MonotonicTime(0),
             is_rate_limiting: false,
-            decreased_at: None,
+            has_decreased: false,
+            delay_counted_at: MonotonicTime(0),
             undelayed_probe_count: 0,
             delayed_probe_count: 0,
             last_delay: Duration::ZERO,
@@ -151,25 +155,27 @@ impl RackLinkPacer {
                 self.undelayed_probe_count = self.undelayed_probe_count.saturating_add(1);
                 rate = rate * self.get_growth_factor() + INCREMENT_BYTES_PER_SECOND;
             }
-        } else if self.decreased_at.is_none_or(|time| sent_at > time) {
+        } else if sent_at >= self.delay_counted_at {
+            self.delay_counted_at = now;
             self.delayed_probe_count += 1;
-            let may_be_noise = self.decreased_at.is_none() && delay <= target + FIRST_QUEUE_MARGIN;
+            let may_be_noise = !self.has_decreased && delay <= target + FIRST_QUEUE_MARGIN;
             if self.delayed_probe_count >= CONGESTED_PROBE_COUNT && !may_be_noise {
-                let decrease = self.decreased_at.map(|_| MIN_DECREASE + delay.div_duration_f64(DRAIN_DURATION));
+                let decrease = self.has_decreased.then(|| MIN_DECREASE + delay.div_duration_f64(DRAIN_DURATION));
                 rate *= 1.0 - decrease.map_or(MAX_DECREASE, |decrease| decrease.min(MAX_DECREASE));
-                (self.decreased_at, self.delayed_probe_count, self.undelayed_probe_count) = (Some(now), 0, 0);
+                (self.has_decreased, self.delayed_probe_count, self.undelayed_probe_count) = (true, 0, 0);
             }
         }
         self.budget.set_rate(now, rate.clamp(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
     }
 
     fn get_growth_factor(&self) -> f64 {
-        match self.decreased_at {
-            // Probes are rarer at a low rate.
-            None => INITIAL_GROWTH.powf(self.get_probe_interval().div_duration_f64(PROBE_INTERVAL)),
-            Some(_) if self.undelayed_probe_count <= STEADY_PROBE_COUNT => STEADY_GROWTH,
-            Some(_) => SEARCH_GROWTH,
-        }
+        let factor = match (self.has_decreased, self.undelayed_probe_count) {
+            (false, _) | (true, RESTART_PROBE_COUNT..) => INITIAL_GROWTH,
+            (true, ..=STEADY_PROBE_COUNT) => STEADY_GROWTH,
+            (true, _) => SEARCH_GROWTH,
+        };
+        // Probes are rarer at a low rate.
+        factor.powf(self.get_probe_interval().div_duration_f64(PROBE_INTERVAL))
     }
 }
 
@@ -240,6 +246,49 @@ mod tests {
                 assert!(utilization >= 0.8 && p95.as_millis() < max_p95_ms && max.as_millis() < 30, "{summary}");
             }
         }
+    }
+
+    /// Returns the time in which a sender passes 2 MB to an unlimited link, while it and its four peers each lose their CPU for
+    /// `stalled_share` of the time, in intervals of up to 40 ms.
+    fn measure_noisy_catch_up(seed: u64, stalled_share: f64) -> Duration {
+        let (mut random, mut pacer) = (SmallRng::seed_from_u64(seed), RackLinkPacer::default());
+        let (mut stall_ends, mut probes, mut sent_bytes) = ([MonotonicTime(0); 5], [None; 4], 0);
+        let mut now = MonotonicTime(0);
+        while sent_bytes < 2_000_000 && now < MonotonicTime(0) + STEP * STEP_COUNT {
+            now = now + STEP;
+            for stall_end in stall_ends.iter_mut().filter(|stall_end| **stall_end <= now) {
+                if random.random_bool(stalled_share / (1.0 - stalled_share) / 200.0) {
+                    *stall_end = now + Duration::from_millis(40).mul_f64(random.random());
+                }
+            }
+            if stall_ends[4] > now {
+                continue;
+            }
+            for (probe, stall_end) in probes.iter_mut().zip(stall_ends) {
+                if let Some((sent_at, delay)) = probe.take_if(|(sent_at, delay)| *sent_at + *delay + STEP * 20 <= now) {
+                    pacer.handle_delay(now, sent_at, delay);
+                }
+                if probe.is_none() && pacer.get_probe_time() <= now {
+                    let network_delay = Duration::from_millis(20).mul_f64(random.random::<f64>().powi(4));
+                    *probe = Some((now, stall_end.duration_since(now) + network_delay));
+                    pacer.record_probe(now);
+                }
+            }
+            while pacer.get_ready_time() <= now {
+                let byte_count = pacer.get_send_bytes(now);
+                pacer.record_send(now, byte_count);
+                sent_bytes += byte_count;
+            }
+        }
+        now.duration_since(MonotonicTime(0))
+    }
+
+    #[test]
+    fn starved_machines_do_not_keep_the_rate_low() {
+        let mut durations = Vec::from_iter((0..1000).map(|seed| measure_noisy_catch_up(seed, 0.4)));
+        durations.sort_unstable();
+        println!("median {:?}, p99 {:?}, maximum {:?}", durations[500], durations[990], durations[999]);
+        assert!(durations[999] < Duration::from_secs(2));
     }
 
     /// Returns the delay of each probe, from the second in which it is measured and its transit time in ms.
