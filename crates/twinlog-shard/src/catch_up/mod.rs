@@ -32,8 +32,6 @@ use crate::peers::PeerTable;
 const MAX_ENTRY_READ_COUNT: usize = 16;
 /// A bulk message up to this size is a request or a short answer, which need not wait for the budget.
 const MAX_UNPACED_MESSAGE_BYTES: usize = 128;
-/// At the lowest rate, each of four peers gets a send within this time.
-const MAX_SEND_PAUSE: Duration = Duration::from_secs(1);
 /// The state of a peer is dropped after this time without a send.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(4);
 
@@ -233,11 +231,6 @@ impl CatchUpScheduler {
             let delay = peer.base_delay.measure_delay(now, received_at.0.wrapping_sub(sent_at.0) as i64);
             self.rack_link.handle_delay(now, sent_at, delay);
         }
-    }
-
-    /// Returns whether bytes for `node_id` have passed the budget within the longest pause that it causes.
-    pub fn has_sent_recently(&self, now: MonotonicTime, node_id: NodeId) -> bool {
-        self.peers.get(&node_id).is_some_and(|peer| now < peer.last_send_at + MAX_SEND_PAUSE)
     }
 
     pub fn record_transfer_start(&mut self, group_id: GroupId, byte_count: u64) {

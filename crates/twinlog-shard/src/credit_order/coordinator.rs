@@ -12,10 +12,10 @@ use twinlog_consensus::{MonotonicTime, NodeId};
 use super::message::{NodeStatus, RackMessage, RoundId};
 use super::{BarrierIo, get_poll_interval};
 
-/// The round is released although debits are missing once no node has advanced for this long. The links of a real partition have
+/// The round is released although debits are missing once no node has been copying for this long. The links of a real partition have
 /// returned up to 3 s apart.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same once half of the nodes with debits have been ready for this long, or for as long as they took if that is more. One
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same once no node has advanced for this long, or half of the nodes with debits have been ready for this long, or for as long as they took if that is more. One
 /// crawling disk would otherwise stop the credits of all groups for hours.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A node that has started again more often than this, as on a flapping link, no longer counts as advancing.
@@ -38,7 +38,7 @@ struct NodeProgress {
 impl NodeProgress {
     /// Returns whether the node has advanced.
     fn record_status(&mut self, status: NodeStatus) -> bool {
-        let NodeStatus { poll_number, missing_entry_count: missing_count, is_sending_chunk, .. } = status;
+        let NodeStatus { poll_number, missing_entry_count: missing_count, .. } = status;
         self.poll_number = poll_number;
         self.has_had_missing_entries |= missing_count > 0;
         let Some(previous_count) = self.missing_count.replace(missing_count) else { return true };
@@ -46,7 +46,7 @@ impl NodeProgress {
             self.setback_count += u32::from(std::mem::take(&mut self.is_advancing));
             return false;
         }
-        let has_advanced = missing_count < previous_count || is_sending_chunk;
+        let has_advanced = missing_count < previous_count;
         self.is_advancing |= has_advanced;
         has_advanced && self.setback_count <= MAX_SETBACK_COUNT
     }
@@ -61,6 +61,8 @@ struct Round {
     started_at: MonotonicTime,
     requested_at: MonotonicTime,
     progress_at: MonotonicTime,
+    /// When a node last advanced, or reported that it is copying.
+    activity_at: MonotonicTime,
     straggler_deadline: Option<MonotonicTime>,
     next_poll_at: MonotonicTime,
     /// A failed confirmation repeats the first phase at once only from this time on.
@@ -89,6 +91,7 @@ impl Coordinator {
             started_at: now,
             requested_at: now,
             progress_at: now,
+            activity_at: now,
             straggler_deadline: None,
             next_poll_at: now,
             next_restart_at: now,
@@ -106,7 +109,9 @@ impl Coordinator {
             round.requested_at = io.now;
         }
         if node.record_status(status) {
-            round.progress_at = io.now;
+            (round.progress_at, round.activity_at) = (io.now, io.now);
+        } else if status.is_copying {
+            round.activity_at = io.now;
         }
         if status.missing_entry_count == 0 && !round.is_confirming && round.complete_phase(sender) {
             round.start_phase(true, io.now);
@@ -132,7 +137,8 @@ impl Coordinator {
         round.poll_number += 1;
         round.start_straggler_timer(io.now);
         let pending_nodes = || round.nodes.iter().filter(|(_, node)| !node.has_completed_phase).map(|(id, _)| *id);
-        if io.now >= round.progress_at + PROGRESS_TIMEOUT || round.straggler_deadline.is_some_and(|time| io.now >= time)
+        if io.now >= (round.activity_at + ACTIVITY_TIMEOUT).min(round.progress_at + STRAGGLER_TIMEOUT)
+            || round.straggler_deadline.is_some_and(|time| io.now >= time)
         {
             tracing::warn!(
                 node_count = pending_nodes().count(),

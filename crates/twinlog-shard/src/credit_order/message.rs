@@ -20,8 +20,8 @@ pub(crate) struct NodeStatus {
     pub poll_number: u32,
     /// The entries up to the sender's exposed debits that the other rack lacks. At 0, the followers have marked what they hold.
     pub missing_entry_count: u64,
-    /// Set while a chunk with such entries is crossing the link, which can take longer than the barrier's timeout.
-    pub is_sending_chunk: bool,
+    /// Set while a follower with space is receiving such entries. On a narrow link, their count can stay the same for long.
+    pub is_copying: bool,
     /// Repeats a `Request`.
     pub is_waiting: bool,
 }
@@ -105,7 +105,7 @@ mod tests {
             round_id: RoundId(9),
             poll_number: 4,
             missing_entry_count: 300,
-            is_sending_chunk: false,
+            is_copying: false,
             is_waiting: true,
         });
         let envelope = Envelope { cluster_id: 5, sender: NodeId(6), message };

@@ -18,7 +18,7 @@ const MAX_ROUND_COUNT: usize = COORDINATOR_CANDIDATE_COUNT + 1;
 #[derive(Default)]
 pub(crate) struct NodeSurvey {
     pub missing_entry_count: u64,
-    pub is_sending_chunk: bool,
+    pub is_copying: bool,
     /// The nodes that hold entries or snapshots of this one.
     pub follower_node_ids: BTreeSet<NodeId>,
     /// Whether a group with exposed credits reaches the other rack.
@@ -142,7 +142,7 @@ impl Round {
                 round_id,
                 poll_number: self.poll_number,
                 missing_entry_count: survey.missing_entry_count.max(u64::from(!self.is_prepared)),
-                is_sending_chunk: survey.is_sending_chunk,
+                is_copying: survey.is_copying,
                 is_waiting: survey.is_waiting,
             };
             io.send_in_rack(self.coordinator, RackMessage::Status(status));

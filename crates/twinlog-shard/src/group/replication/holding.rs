@@ -223,10 +223,11 @@ impl Group {
                 context.credit_order.exposures.abandon_debits(self.id);
             } else {
                 survey.missing_entry_count += missing_entry_count;
-                survey.is_sending_chunk |= self.streams.streams.iter().any(|stream| {
-                    stream.phase == Phase::Transferring
+                survey.is_copying |= self.streams.streams.iter().any(|stream| {
+                    !matches!(stream.phase, Phase::Held | Phase::SnapshotHeld(_))
+                        && self.replica.get_peer() == Some(stream.follower)
                         && !self.streams.has_failed_transfer(stream.follower)
-                        && context.catch_up.has_sent_recently(context.now.monotonic, stream.follower.node_id)
+                        && !context.peers.is_disk_full(stream.follower)
                 });
             }
         }
