@@ -17,6 +17,8 @@ const MAX_BYTES_PER_SECOND: f64 = 10e9;
 /// One send occupies the node's share of the link for this long, and has at least `MIN_SEND_BYTES`.
 const SEND_DURATION: Duration = Duration::from_millis(1);
 const MIN_SEND_BYTES: usize = 2 << 10;
+/// Covers the writes of one long loop iteration.
+const MAX_REFUNDED_BYTES: usize = 32 << 10;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(3);
 /// Keeps the probes, of about 70 bytes each, from filling a narrow link.
@@ -126,9 +128,10 @@ impl RackLinkPacer {
         self.is_rate_limiting |= self.get_ready_time() > now;
     }
 
-    /// Allows the bytes of new writes beyond the rate. The link carries those for paired groups too, and the catch-up converges.
+    /// Allows 1.5 times the bytes of new writes beyond the rate. The link carries those for paired groups too, and the backlog
+    /// shrinks whatever the probes show.
     pub fn refund_bytes(&mut self, now: MonotonicTime, byte_count: usize) {
-        self.budget.refund_bytes(now, byte_count, MIN_SEND_BYTES);
+        self.budget.refund_bytes(now, byte_count + byte_count / 2, MAX_REFUNDED_BYTES);
     }
 
     pub fn get_probe_time(&self) -> MonotonicTime {

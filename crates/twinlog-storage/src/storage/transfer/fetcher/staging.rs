@@ -23,6 +23,7 @@ use crate::{DecodeError, OpenMode};
 /// Small downloads wait this long after a job has started, so that many share its files, unless all are received. Each new file costs a commit of
 /// the file system's journal, which delays WAL flushes.
 const STAGING_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_EARLY_STAGING_SPACE_BYTES: i64 = 64 << 20;
 
 pub(in crate::storage) struct StagingCompletion {
     first_file_id: u64,
@@ -40,7 +41,7 @@ impl RangeFetcher {
         if !is_stalled
             && context.timers.is_running(Timer::StagingInterval)
             && context.space.get_download_bytes() < segment_bytes / 2
-            && (!self.staging_file_ids.is_empty() || !self.downloads.values().all(Download::is_received))
+            && !self.may_stage_early(context)
         {
             return false;
         }
@@ -85,6 +86,13 @@ impl RangeFetcher {
         };
         context.jobs.start_paced_job(IoClass::Transfer, "stage chunks", stage);
         true
+    }
+
+    /// Returns whether no further chunk can join the next job. Each job pads its files, which a nearly full disk cannot afford.
+    fn may_stage_early(&self, context: &Context) -> bool {
+        self.staging_file_ids.is_empty()
+            && context.space.get_usable_bytes() > MIN_EARLY_STAGING_SPACE_BYTES
+            && self.downloads.values().all(Download::is_received)
     }
 
     /// Releases the space of a job. Returns its groups if it has found the disk full, while they still have their downloads.
