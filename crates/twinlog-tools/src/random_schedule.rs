@@ -190,9 +190,7 @@ impl FaultGenerator {
             FaultKind::Delay => {
                 spec = FaultSpec { delay_ms: Some(delay_ms), jitter_ms: Some(delay_ms), ..self.draw_link() }
             }
-            FaultKind::Bandwidth => {
-                spec = FaultSpec { mbit_per_s: Some(self.draw_scale(10.0, 1000.0).round()), ..self.draw_link() }
-            }
+            FaultKind::Bandwidth => unreachable!("no weight selects a bandwidth limit"),
             FaultKind::Kill | FaultKind::Stop | FaultKind::Pause => {
                 spec.target = Some(if self.rng.random_bool(0.2) { self.draw_witness() } else { self.draw_nodes() });
             }
@@ -220,11 +218,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn schedules_are_valid_repeatable_and_use_every_kind() {
+    fn schedules_are_valid_repeatable_and_use_every_kind_but_bandwidth() {
         let workloads: Vec<_> = (0..200).map(|seed| RandomSchedule::generate_schedule(seed).workload).collect();
         workloads.iter().for_each(|workload| workload.validate_values().unwrap());
         assert_eq!(RandomSchedule::generate_schedule(7).workload, workloads[7]);
-        for kind in <FaultKind as clap::ValueEnum>::value_variants() {
+        // A limit below the load's own bandwidth would only overload the cluster.
+        for kind in
+            <FaultKind as clap::ValueEnum>::value_variants().iter().filter(|kind| **kind != FaultKind::Bandwidth)
+        {
             assert!(workloads.iter().flat_map(|workload| &workload.faults).any(|spec| spec.kind == *kind), "{kind}");
         }
     }

@@ -158,7 +158,7 @@ impl CatchUpScheduler {
             match step {
                 Step::Probe => {
                     (peer.probed_link_id, peer.has_unprobed_send) =
-                        (peers.get_healthy_link(node_id).map(|link| link.id), false);
+                        (peers.find_link_id(node_id, ConnectionKind::Replication), false);
                     self.last_node_ids[1] = node_id;
                     self.rack_link.record_probe(now);
                     return Some(Grant::DelayProbe { node_id });
@@ -315,7 +315,9 @@ impl CatchUpScheduler {
             || entries.is_some()
             || bulk_frame.is_some()
             || link_time > self.rack_link.get_probe_time();
-        let can_probe = peer.is_paced && is_active && link.is_some_and(|link| Some(link.id) != peer.probed_link_id);
+        // A suspected peer is probed too. Its chunks continue, and their queue may be the cause of the suspicion.
+        let link_id = peers.find_link_id(node_id, ConnectionKind::Replication);
+        let can_probe = peer.is_paced && is_active && link_id.is_some() && link_id != peer.probed_link_id;
         [can_probe.then(|| (self.rack_link.get_probe_time(), Step::Probe)), transfer, entries, bulk_frame]
             .into_iter()
             .flatten()

@@ -31,6 +31,8 @@ const MAX_JITTER: Duration = Duration::from_millis(15);
 const JITTER_SMOOTHING_DIVISOR: u32 = 16;
 /// This many delayed probes in a row show a queue.
 const CONGESTED_PROBE_COUNT: u32 = 3;
+/// A probe with a longer delay counts twice, because such a queue is about to cause failovers.
+const SEVERE_DELAY: Duration = Duration::from_millis(60);
 /// The factors for each probe without delay: until the first queue, after one, and once that is `STEADY_PROBE_COUNT` probes ago.
 const INITIAL_GROWTH: f64 = 1.25;
 const STEADY_GROWTH: f64 = 1.01;
@@ -160,7 +162,7 @@ impl RackLinkPacer {
             }
         } else if sent_at >= self.delay_counted_at {
             self.delay_counted_at = now;
-            self.delayed_probe_count += 1;
+            self.delayed_probe_count += 1 + u32::from(delay > SEVERE_DELAY);
             let may_be_noise = !self.has_decreased && delay <= target + FIRST_QUEUE_MARGIN;
             if self.delayed_probe_count >= CONGESTED_PROBE_COUNT && !may_be_noise {
                 let decrease = self.has_decreased.then(|| MIN_DECREASE + delay.div_duration_f64(DRAIN_DURATION));

@@ -37,6 +37,8 @@ pub(crate) struct Transfer {
     pub follower: ReplicaId,
     next_index: LogIndex,
     bytes: u64,
+    /// If set, the pause after a failure ends once the follower has space.
+    was_follower_full: bool,
     /// Set if this transfer has failed: when the next may start.
     pub retry_at: MonotonicTime,
     /// The pause after the last of the consecutive failures.
@@ -73,6 +75,7 @@ impl Group {
         !self.streams.last_transfers.iter().any(|transfer| {
             transfer.follower == follower
                 && context.now.monotonic < transfer.retry_at
+                && (!transfer.was_follower_full || context.peers.is_disk_full(follower))
                 && !transfer.is_much_larger_than(get_backlog_bytes(transfer.next_index))
         })
     }
@@ -169,6 +172,7 @@ impl Group {
                     follower,
                     next_index,
                     bytes,
+                    was_follower_full: context.peers.is_disk_full(follower),
                     retry_at: context.now.monotonic,
                     retry_delay,
                     step: None,

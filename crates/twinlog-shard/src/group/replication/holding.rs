@@ -192,6 +192,14 @@ impl Group {
             && holders.any(|holder| context.is_in_other_rack(holder) && has_returned(holder.node_id))
     }
 
+    /// Returns whether `peer` can get further entries. A suspected one counts while it is connected, as on an overloaded link.
+    fn can_copy_to(&self, context: &ShardContext, peer: ReplicaId) -> bool {
+        context.peers.get_status(context.now.monotonic, peer.node_id).is_some_and(|node| node.is_connected)
+            && !matches!(self.streams.get_phase(peer), Some(Phase::Held | Phase::SnapshotHeld(_)))
+            && !self.streams.has_failed_transfer(peer)
+            && !context.peers.is_disk_full(peer)
+    }
+
     pub fn add_to_survey(&self, context: &mut ShardContext, exposure: Exposure, survey: &mut NodeSurvey) {
         let stored_index = self.get_log_safety(context).get_other_rack_index();
         let mut crossed_index = stored_index;
@@ -223,12 +231,7 @@ impl Group {
                 context.credit_order.exposures.abandon_debits(self.id);
             } else {
                 survey.missing_entry_count += missing_entry_count;
-                survey.is_copying |= self.streams.streams.iter().any(|stream| {
-                    !matches!(stream.phase, Phase::Held | Phase::SnapshotHeld(_))
-                        && self.replica.get_peer() == Some(stream.follower)
-                        && !self.streams.has_failed_transfer(stream.follower)
-                        && !context.peers.is_disk_full(stream.follower)
-                });
+                survey.is_copying |= self.replica.get_peer().is_some_and(|peer| self.can_copy_to(context, peer));
             }
         }
         if exposure.has_credits {
