@@ -44,13 +44,26 @@ Only the last was built.
 
 ## A stuck group
 
-A group whose follower stays down cannot copy its debits, and its tail waits for the barrier. So the coordinator gives up after 5 s in which no node has advanced, logs a warning,
+A group whose follower stays down cannot copy its debits, and its tail waits for the barrier. So the coordinator gives up after 5 s in which no node has a connected follower that still lacks debits, or after 60 s without progress, logs a warning,
 and counts `credit_barrier_timeouts`. Only the debits of the stuck groups are then missing, until their tails have moved. A node that advances slowly is waited for until 60 s after half of the others were ready,
 or twice their time. The timer does not run while the racks are cut again.
 
 A peer that had failed before the cut is waited for only 1 s. With 5 s, each restart of the only holder in the other rack stopped that group's credits for that long.
 
 A group in a rebuild, or with both replicas in one rack, is not waited for. The loss of its rack takes its whole history.
+
+## Cost
+
+All groups of a cut pair together, and their credits wait for that. These are single runs of the simulated benchmark, in which only the load with transfers has a barrier. The loads differ in their bytes too.
+
+| Paired after (ms) | Payments | Transfers |
+|---|---|---|
+| 40 nodes, 10,000/s, a cut of 6 s | 264 | 312 |
+| 600 nodes, 10,000/s, cuts of 12 and 6 s | 294 | 428 |
+| 2,000 nodes, 5,000/s, a cut of 1.5 s | | 934 |
+
+On 600 saturated machines with 150,000 transfers/s, and the first version of the pacer, no group paired for 11 s, and the last after 45 s, against 13 s in 0.6.0. Credits then had a p99 of 27.7 s, against 1.7 s.
+The barrier makes every group wait for the slowest machine. That run was not repeated with the final pacer, and `transfers-node-shape` was not measured.
 
 ## What failed
 
@@ -60,6 +73,7 @@ A group in a rebuild, or with both replicas in one rack, is not waited for. The 
 | Held entries could take 1/16 of the memory budget. Their release overfilled a small disk, which then never caught up. | An existing test of catch-up in steps | They are limited like entries in flight. |
 | A full follower held its steps for ever, because credits stay exposed while its rack is full. | The same | It holds nothing after one barrier. |
 | Progress was counted in entries, and one chunk took longer than the timeout. **4 of 160 accounts were overdrawn** in one of five runs on real processes. The cause is inferred, since that run kept no logs. | The reproduction, on a busy machine | A chunk in transit counts. |
+| That was not enough. Later runs had 10 and 4 overdrafts: the pacer had overloaded the link, all peers were suspected, and so no stream ran. | The same, with logs | A connected peer counts, and [the pacer](../protocol/catch-up-pacing.md#starved-machines) probes it. |
 | A late duplicate of a status looked like progress. | The test of a stuck group | A status repeats the number of its question. |
 
 ## What remains

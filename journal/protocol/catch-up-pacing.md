@@ -20,7 +20,7 @@ Only the last was built.
 | **A rate for each node that follows the one-way delay of its own probes** | Chosen. |
 
 Chunks of 1 MiB are split into fragments of 1 ms at the node's rate. Smaller chunks would have changed the receiver's requests and the sender's reads.
-Sends within a rack are not paced by delay. Storage keeps its guaranteed rate for the disk, but the link's budget comes after it. The lowest rate is 16 KB/s, plus the new writes of the groups that are behind.
+Sends within a rack are not paced by delay. Storage keeps its guaranteed rate for the disk, but the link's budget comes after it. The lowest rate is 16 KB/s, plus 1.5 times the new writes of the groups that are behind.
 
 ## The controller
 
@@ -39,6 +39,35 @@ An initial jitter of 1 ms made that 230 ms, but let the growth overshoot to a qu
 
 A node that is paused after it has read its clock reports too early an arrival. That became the base, every later probe looked 88 ms late, and 9 of 26 runs of
 `time/pause_between_clock_reads_moves_deadlines.py` did not pair within 30 s. The base now needs two consecutive probes.
+
+## Starved machines
+
+The first version was a regression on 600 real machines, some of which lost 20 to 50% of their CPU time. 299 of 300 nodes had a group rejoin within 0.8 s, but the last groups paired after 11.5 s, and 17.6 s on etcd.
+One stall delays the probes to all four peers, which counted as a queue, and the rate then recovered by 1% per probe. A unit test now models that, for 2 MB and 1,000 seeds:
+
+| Variant | Median | Maximum (s) |
+|---|---|---|
+| Before | Over 3 s | Over 3 |
+| Only a probe that was sent after the last delayed answer counts. The jitter may reach 15 ms instead of 4. | 270 ms | 2.2 |
+| Also undoing a decrease if the queue is gone too soon (dropped) | 268 ms | 2.1 |
+| The second row, and the first growth again after 80 probes | 270 ms | 1.7 |
+
+The pause script then passed 12 of 12 runs. Independently of the probes, a backlog now gets 1.5 times the rate of its new writes. The run on 600 machines was not repeated.
+
+A suspected peer got no probes, but its chunks continued. So a rate that had overloaded a narrow link stayed, with a suspicion every 0.5 s. It is now probed too.
+
+## Results in the simulator
+
+Single runs of `twinlog-sim benchmark`, before the changes of the last section.
+
+| Run | Result |
+|---|---|
+| 600 nodes, 2,000/s, a cut of 1.5 s | Paired after 230 ms, against 2,506 |
+| 60 nodes with the user's load per node, a cut of 12 s | Paired after 598 ms |
+| 40 nodes, 10,000/s, a cut of 30 s, a link of 160 Mbit/s | Paired after 6.4 s without a fence, with 96% of the link in use. p99 was 2.7 ms, against 1.8 when healthy. |
+
+Without the stagger, all rejoins reach the store together. At 600 nodes, the p99 of those 0.3 s is 50 to 66 ms. A limit on a node's concurrent rejoins should lower that, and was not built.
+`workloads/limited-link.toml` is the last row for real processes, and has not been run.
 
 ## Many small groups
 
