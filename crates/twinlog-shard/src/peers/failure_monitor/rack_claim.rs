@@ -193,7 +193,9 @@ impl RackClaim {
     /// Ignores the early read if it is unanswered. On a slow store those of all ranks end together, and after their delays.
     pub fn discard_unanswered_read(&mut self, now: MonotonicTime) {
         if self.version.is_none() {
-            (self.answered_call_time, self.next_call_at, self.call_timeout) = (now, now, CALL_TIMEOUT);
+            // The read may have been sent at `now`, and only its time identifies its reply.
+            let start_time = now + Duration::from_nanos(1);
+            (self.answered_call_time, self.next_call_at, self.call_timeout) = (start_time, start_time, CALL_TIMEOUT);
         }
     }
 
@@ -355,6 +357,17 @@ mod tests {
             let replies = [(100, 100, 1, RECENT), (time_ms, time_ms, 1, RECENT)];
             assert_eq!(apply_replies(Duration::from_secs(8), &replies), expected);
         }
+    }
+
+    #[test]
+    fn discarded_read_gives_no_version_even_if_it_was_sent_at_the_detection() {
+        let (config, now) = (ShardConfig::default(), create_time(100));
+        let mut claim = RackClaim::new(now, Duration::ZERO, create_position());
+        claim.start_early_read(now);
+        claim.discard_unanswered_read(now);
+        claim.handle_reading(create_time(400), &config, now, TakeoverReading::default(), Claimant::None);
+        let own_claim = TakeoverClaim { rack: "b".into(), writer: twinlog_consensus::NodeId(0), unix_ms: 0 };
+        assert_eq!(claim.start_call(create_time(400), own_claim), TakeoverRequest::Read);
     }
 
     #[test]
