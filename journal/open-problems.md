@@ -38,7 +38,6 @@ or "no attempt", a fix is left to try. These come first, because they take the f
 | [A corrupt last base file stops the bases](bugs/corrupt-last-file-stops-backup-run.md) | `backup_continues_after_a_corrupt_last_base_file` | Continuing is unsafe after a `prune`. |
 | [A corrupt log file that the head does not name stops the backup](bugs/corrupt-last-file-stops-backup-run.md) | `corrupt_file_after_head_stops_backup` | Nothing |
 | [Very many holds with one deadline expire late](bugs/holds-with-one-deadline-expire-late.md) | `holds_with_one_deadline_expire_late` | Nothing: it needs a faster expiry. |
-| While both nodes pause for 88 ms twice per second under load, a catch-up of 2 s of writes takes over 30 s. This is new in 0.7.0. | `pause_between_clock_reads_moves_deadlines` stops at that step in 5 of 34 runs. | Ignoring one early timestamp. Before that, 9 of 26 runs did. |
 | A takeover on a store with a rate limit takes over 3 s | `takeover_on_a_limited_store_stalls_for_less_than_3_s` | Nothing: it needs fewer register calls. |
 
 The other outages in the known issues have no test.

@@ -172,8 +172,11 @@ fn follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_of
         stop_load(simulation)?;
         simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
         // The next offer fails within 4 s, and the leader compacts 2 s after the resulting trim.
-        simulation.run_until("the group is paired", SECOND * 7, |simulation| {
-            Ok(simulation.get_cluster_status()?.is_fully_paired())
+        // The pairing can follow up to 4 s later, if the disk has filled twice and so counts as flapping.
+        simulation.run_until("the follower has the log and free space", SECOND * 7, |simulation| {
+            let get_end =
+                |node_id| simulation.get_replica(node_id, 0).map(|replica| replica.get_log().get_last_index());
+            Ok(get_end(NODE_B) == get_end(NODE_A) && !simulation.has_full_disk()?)
         })
     });
 }
