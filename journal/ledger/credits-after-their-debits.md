@@ -63,7 +63,10 @@ All groups of a cut pair together, and their credits wait for that. These are si
 | 2,000 nodes, 5,000/s, a cut of 1.5 s | | 934 |
 
 On 600 saturated machines with 150,000 transfers/s, and the first version of the pacer, no group paired for 11 s, and the last after 45 s, against 13 s in 0.6.0. Credits then had a p99 of 27.7 s, against 1.7 s.
-The barrier makes every group wait for the slowest machine. That run was not repeated with the final pacer, and `transfers-node-shape` was not measured.
+The barrier makes every group wait for the slowest machine. That run was not repeated with the final pacer.
+
+One shortened run of `transfers-node-shape`, with a development build on a busy machine, paired after 526 ms. Its credits had a p99 of 381 ms in the catch-up and of 52 ms when healthy. The target is 200, and 0.6.0 had 753 in another run.
+The final code passed 9 of 9 losses of the reproduction.
 
 ## What failed
 

@@ -67,7 +67,10 @@ Single runs of `twinlog-sim benchmark`, before the changes of the last section.
 | 40 nodes, 10,000/s, a cut of 30 s, a link of 160 Mbit/s | Paired after 6.4 s without a fence, with 96% of the link in use. p99 was 2.7 ms, against 1.8 when healthy. |
 
 Without the stagger, all rejoins reach the store together. At 600 nodes, the p99 of those 0.3 s is 50 to 66 ms. A limit on a node's concurrent rejoins should lower that, and was not built.
-`workloads/limited-link.toml` is the last row for real processes, and has not been run.
+
+`workloads/limited-link.toml` is the last row for real processes. One run of a development build, on a machine with a load average of 27 to 54, paired after 13 s with 534 CAS, so without a second fence.
+The link carried 15 to 19.6 of its 20 MB/s in ten of those seconds. The report puts the catch-up into the phase `failover`, because the faults overlap. That phase had a p99 of 193 ms, against 5.8 when healthy,
+and `solo` had 257. Whether the machine or the link's queue caused that is not known, so the target for p99 is shown only in the simulator.
 
 ## Many small groups
 
