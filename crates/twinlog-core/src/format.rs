@@ -54,10 +54,6 @@ impl fmt::Display for StoredVersion {
 /// The version of everything that nodes store, and send to each other. It never decreases in a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ClusterVersion {
-    /// Release 0.4.
-    V4 = 4,
-    /// Release 0.5.
-    V5 = 5,
     /// Release 0.6.
     V6 = 6,
     /// Release 0.7.

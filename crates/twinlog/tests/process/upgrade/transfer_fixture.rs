@@ -20,6 +20,7 @@ use twinlog_tools::wait::wait_until;
 use twinlog_witness::WitnessConfig;
 
 use crate::support::{CONDITION_TIMEOUT, TestCluster, read_retained_records};
+use crate::upgrade::FINALIZE_COMMAND;
 use crate::upgrade::cluster::{FIXTURE_WRITER_VARIABLE, Release};
 use crate::upgrade::fixtures::Fixture;
 
@@ -252,6 +253,10 @@ async fn check_transfer_fixture(format_version: u32) {
     fs::remove_dir_all(&fixture.cluster.nodes[2].data_directory).unwrap();
     fixture.start_processes().await;
     fixture.cluster.abandon_storage(2).await;
+    if format_version < 6 {
+        // After a migration, a node with an empty directory joins only after this step of the manual.
+        fixture.cluster.require_success(Release::Current, FINALIZE_COMMAND).await;
+    }
     let metadata = fixture.connect_client().await.get_metadata();
     for group in (0..GROUP_COUNT).filter(|group| !GROUPS_OF_NODE_0.contains(group)) {
         let peer_node_id = metadata.list_placed_nodes(group).find(|&node_id| node_id != 2).unwrap();
