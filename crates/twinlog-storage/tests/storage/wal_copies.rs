@@ -142,34 +142,43 @@ fn checkpoint_replaces_a_write_that_has_lost_a_copy() {
 const NEW_GROUP: GroupId = GroupId(77);
 
 /// Returns a disk of format version 5, whose WAL has one copy of each page, after its migration and the first writes.
-fn write_after_migration() -> (SimulatedFileSystem, TestNode) {
+fn write_after_migration() -> (SimulatedFileSystem, TestNode, ModelLog) {
     let disk = load_migrated_fixture("version-5");
     let mut node = open_node(&disk, ClusterVersion::OLDEST);
     let mut log = node.create_group(NEW_GROUP);
     node.put_keys(NEW_GROUP, &mut log, 0..3);
-    (disk, node)
+    (disk, node, log)
+}
+
+fn verify_new_group_after_power_loss(disk: &SimulatedFileSystem, log: &ModelLog) {
+    disk.lose_power(0);
+    let mut node = open_node(disk, ClusterVersion::NEWEST);
+    assert_eq!(node.recovery.disk_status, DiskStatus::Unverified);
+    assert_eq!(node.get_last_index(NEW_GROUP), log.get_last_index());
+    node.storage.commit(NEW_GROUP, log.get_last_index()).unwrap();
+    node.verify_group(NEW_GROUP, log);
 }
 
 #[test]
 fn checkpoint_replaces_the_wal_files_from_before_a_migration() {
-    let (disk, mut node) = write_after_migration();
+    let (disk, mut node, log) = write_after_migration();
     node.run_for(Duration::from_secs(5));
     let (expected_logs, mut image) = (read_logs(&disk), disk.save_image());
     for name in load_migrated_fixture("version-5").save_image().0.keys().filter(|name| name.ends_with(".wal")) {
         let contents = image.0.get_mut(name).filter(|contents| !is_mirrored_page(contents, 0));
         contents.into_iter().for_each(|contents| contents.fill(0xff));
     }
-    assert!(read_logs(&create_disk(image)) == expected_logs);
+    let disk = create_disk(image);
+    assert!(read_logs(&disk) == expected_logs);
+    verify_new_group_after_power_loss(&disk, &log);
 }
 
 #[test]
 fn first_write_after_a_migration_has_two_copies() {
-    let (disk, _node) = write_after_migration();
-    let expected_logs = read_logs(&disk);
+    let (disk, _node, log) = write_after_migration();
     let (name, position) = find_bytes(&disk, ".wal", &format_value(NEW_GROUP, 0));
     disk.flip_bit_of_one_copy(&name, position);
-    disk.lose_power(0);
-    assert!(read_logs(&disk) == expected_logs);
+    verify_new_group_after_power_loss(&disk, &log);
 }
 
 /// Appends one record of `value` in its own flush.

@@ -59,12 +59,13 @@ impl Store for CreatingStore {
         };
         let is_chain = key.to_string().starts_with("chains/");
         self.chain_keys.lock().unwrap().extend(is_chain.then(|| key.clone()));
-        self.pause_if((!is_chain && self.delay == Delay::Request) || self.delay == Delay::BothRequests).await;
+        let is_delayed = !is_chain && *key != Key::Named("metadata-uploads".into());
+        self.pause_if((is_delayed && self.delay == Delay::Request) || self.delay == Delay::BothRequests).await;
         let mut outcomes = self.inner.execute(operations.clone()).await?;
         if outcomes == [Outcome::Absent] {
             outcomes = self.inner.execute(vec![(key.clone(), Operation::Create { value: value.clone() })]).await?;
         }
-        self.pause_if(!is_chain && self.delay == Delay::Reply).await;
+        self.pause_if(is_delayed && self.delay == Delay::Reply).await;
         Ok(outcomes)
     }
 

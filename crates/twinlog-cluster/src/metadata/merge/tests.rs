@@ -289,9 +289,8 @@ fn fields_that_a_command_of_release_0_1_has_dropped_are_restored_beside_its_edit
         let cached = expected.clone();
         stored.nodes[1].set_state(NodeState::Draining);
         expected.nodes[1].set_state(NodeState::Draining);
-        let merged = merge_cache(&cached, &stored).unwrap();
-        assert_eq!((merged.retention, merged.generations), (expected.retention, expected.generations));
-        assert_eq!((merged.version, merged.nodes, merged.groups), (3, expected.nodes, expected.groups));
+        let retention_versions = Some(Default::default());
+        assert_eq!(merge_cache(&cached, &stored), Some(ClusterMetadata { version: 3, retention_versions, ..expected }));
     }
 }
 
