@@ -187,6 +187,8 @@ One file for each design decision, with the options that were tried and their fi
 ## Releases
 
 - [Baseline](releases/baseline.md)
+- [The time of a build and of CI](releases/build-time.md)
+- [The state of the work on 0.7.0](releases/state-of-0.7.md)
 - [Tests that are less strict than at 0.3.0](releases/changed-tests.md)
 - [What the fixes cost](releases/cost-of-fixes.md)
 - [Sixteen contradictions between the documents of 0.3.0](releases/document-contradictions.md)

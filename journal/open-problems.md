@@ -46,6 +46,7 @@ The other outages in the known issues have no test.
 
 | Page | Has |
 |---|---|
+| [The state of the work on 0.7.0](releases/state-of-0.7.md) | The targets with their figures, and the next steps |
 | [What remains of the fixes of 0.6.0](releases/remainders-0.6.md) | Bugs from reading the code, weaker tests, and leads |
 | [The final check of 0.6.0](checks/final-check-0.6.md) | What ran on which commit, and the failing seeds |
 | [The cost of the fixes](releases/cost-of-fixes-0.6.md) | The figures that became worse |
