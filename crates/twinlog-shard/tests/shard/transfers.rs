@@ -501,7 +501,7 @@ fn holds_expire_after_their_timeouts_once_clocks_that_were_ahead_are_corrected()
 }
 
 #[test]
-fn transfer_above_the_size_limit_is_refused() {
+fn transfer_above_the_size_limit_is_refused_for_its_size_only_under_a_new_key() {
     use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_VALUE_BYTES};
     let mut pair = ShardPair::start_with_config(&ShardConfig::default(), |_| {});
     let request = AppendRequest {
@@ -510,8 +510,11 @@ fn transfer_above_the_size_limit_is_refused() {
             .into(),
         ..create_transfer("large", [create_credit(0, "bob", 30)])
     };
-    assert_eq!(pair.execute_transfer(request), Err(ErrorCode::InvalidArgument));
+    assert_eq!(pair.execute_transfer(request.clone()), Err(ErrorCode::InvalidArgument));
     assert_eq!(pair.get_balance(0, "bob"), None);
+    // Format version 5 has accepted such transfers, so the result of the key precedes the check of the size.
+    assert_eq!(pair.execute_transfer(create_transfer("large", [create_credit(0, "bob", 30)])), Ok(vec![Applied]));
+    assert_eq!(pair.execute_transfer(request), Err(ErrorCode::IdempotencyMismatch));
 }
 
 #[test]

@@ -176,8 +176,10 @@ fn checkpoint_replaces_the_wal_files_from_before_a_migration() {
 #[test]
 fn first_write_after_a_migration_has_two_copies() {
     let (disk, _node, log) = write_after_migration();
+    let expected_logs = read_logs(&disk);
     let (name, position) = find_bytes(&disk, ".wal", &format_value(NEW_GROUP, 0));
     disk.flip_bit_of_one_copy(&name, position);
+    assert!(read_logs(&disk) == expected_logs);
     verify_new_group_after_power_loss(&disk, &log);
 }
 
