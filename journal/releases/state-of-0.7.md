@@ -24,7 +24,7 @@ Times are in ms. The [runs on 600 nodes](../cluster/full-size-0.7.md) are single
 1. Repeat the runs at 600 nodes with payments and transfers, with the floor and with both placements of leaders. Then run 1,950 nodes with 24 to 32 relays.
 2. A node that reaches only its relay commits for 0.5 s after an unanswered call to the store. That widens the window in which a survivor's memory image loses writes, which no gain may do.
    Hold the relayed reads once the node's own call is late, instead of using them. See [the review](../checks/review-of-changed-tests-0.7.md#promise-4).
-3. Restore the weaker tests of that review. Those of `wal_copies.rs` and of the metadata merge are restored.
+3. Restore the weaker tests of that review. Those of `wal_copies.rs`, of the metadata merge and of the size of a transfer are restored.
 4. No tester has tried the new mechanisms from outside: batched reads, the quiet takeover, notices, the leader rack, the barrier, the pacer, and credits in a rebuild.
    The rolling upgrade has run only as `.ci/test-upgrade`, and `.ci/run --release` has not run. The barrier is not model-checked.
 5. Slow machines: [the rules of bypass epochs](../protocol/bypass-epochs.md) are modelled, but no node starts one. The controller still moves replicas after seconds of slowness, as in every run on separate machines.
