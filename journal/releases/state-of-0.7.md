@@ -26,7 +26,7 @@ Times are in ms. The [runs on 600 nodes](../cluster/full-size-0.7.md) are single
    Hold the relayed reads once the node's own call is late, instead of using them. See [the review](../checks/review-of-changed-tests-0.7.md#promise-4).
 3. Restore the weaker tests of that review. Those of `wal_copies.rs`, of the metadata merge and of the size of a transfer are restored.
 4. No tester has tried the new mechanisms from outside: batched reads, the quiet takeover, notices, the leader rack, the barrier, the pacer, and credits in a rebuild.
-   The rolling upgrade has run only as `.ci/test-upgrade`, and `.ci/run --release` has not run. The barrier is not model-checked.
+   The rolling upgrade passes `.ci/test-upgrade`, but not the history checker (below), and `.ci/run --release` has not run. The barrier is not model-checked.
 5. Slow machines: [the rules of bypass epochs](../protocol/bypass-epochs.md) are modelled, but no node starts one. The controller still moves replicas after seconds of slowness, as in every run on separate machines.
 6. The commit path: no change has landed. [experiments/](../experiments) has two patches for prefetching and idle steps, of which the first gained nothing and the second is untimed.
    A third, untimed, has the switches `NO_REPAIR_RECORDS` and `DEFER_LOOKUPS` for the cost of a transfer on one copy.
@@ -41,6 +41,6 @@ Times are in ms. The [runs on 600 nodes](../cluster/full-size-0.7.md) are single
 | A reverted leader can keep another entry at a committed position. | [From reading](../bugs/deposed-survivor-keeps-reverted-entry.md) |
 | If the other rack wins a cut, a rebuilding group's credits to that rack wait for the heal. | The rack-cut test of a rebuild, at half its load |
 | 1,000 clients collapse a node that lacks CPU time. | [Many clients](../clients/many-clients.md) |
-| `metadata_requests_delay_payments.py` exceeded its limit on a loaded machine, and so did its control. | It needs a run on idle cores. |
 | `rack_cut_then_rack_loss.py` failed once on an earlier barrier. | It passed nine losses on the final one. |
 | A backup withdrew 300 ms of restorable times after a forced recovery. | `--backup`, seed 9300125, which no longer repeats |
+| During the rolling upgrade, a decline can have neither `logged` nor `logged_on_one_copy`. The history checker's episode `upgrade` therefore fails with `wrong_logged_flag`. | Seeds 1 and 2 on 92d831f5. The two printed calls were forwarded, so a node of 0.6.0 has probably dropped the new field. Neither run lost a write, and seed 1 also had a `wrong_consumer_start`. |
