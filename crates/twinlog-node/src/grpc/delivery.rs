@@ -49,7 +49,7 @@ impl ChannelTransport {
 
     /// Sends a message of this node's shard to that of `node_id`.
     pub fn send_message(&self, node_id: u32, message: Bytes) {
-        let _repeated_by_shard = self.route_request(DeliverRequest { message, node_id, hop_count: 0 });
+        let _repeated_by_shard = self.route_request(DeliverRequest { message, node_id, ..Default::default() });
     }
 
     /// Sends `request` one hop toward its node, or drops it. Fails unless the next node answers.
