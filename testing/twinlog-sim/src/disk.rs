@@ -22,7 +22,8 @@ impl Simulation {
         };
         let flush_delay: Duration = self.faults.values().map(get_flush_delay).sum();
         let latency = self.draw_latency(self.config.disk_latency) + self.draw_job_delay(key, job.get_class());
-        self.schedule(flush_delay + latency, Event::RunJob(key, job));
+        let cpu_wait = self.draw_iteration_duration().unwrap_or_default();
+        self.schedule(cpu_wait + flush_delay + latency, Event::RunJob(key, job));
     }
 
     /// Performs the job's I/O. Its result reaches the shard later, unless the process ends first.

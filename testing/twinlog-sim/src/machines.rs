@@ -19,14 +19,23 @@ pub(crate) struct Machines {
     /// 2% of the latencies reach up to this multiple of the typical one.
     pub latency_tail_factor: u32,
     pub skips_checks: bool,
+    pub hot_key_percent: u32,
     /// By starved node, its current or next interval without a CPU.
     pub starvation_intervals: BTreeMap<u32, Range<Duration>>,
+    /// The typical duration of a loop iteration, and the typical wait of a storage job for a CPU.
+    pub iteration_duration: Duration,
 }
 
 impl Simulation {
     /// Returns whether the checker sees the logs and the replies.
     pub(crate) fn has_checks(&self) -> bool {
         self.machines.as_ref().is_none_or(|machines| !machines.skips_checks)
+    }
+
+    /// Returns the duration of a loop iteration on a saturated machine, or `None` if it takes no time.
+    pub(crate) fn draw_iteration_duration(&mut self) -> Option<Duration> {
+        let typical = self.machines.as_ref()?.iteration_duration;
+        (!typical.is_zero()).then(|| self.draw_latency(typical))
     }
 
     /// Returns the time until `node_id` has a CPU again, or `None` if it has one.

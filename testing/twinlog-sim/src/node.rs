@@ -119,6 +119,8 @@ pub(crate) struct Process {
     metadata_version: u64,
     start_time: Duration,
     next_step_time: Option<Duration>,
+    /// Set during an iteration that takes time: when it has read its clock, and the number of its inputs.
+    running_iteration: Option<(Duration, usize)>,
     idle_step_count: u32,
     view: NodeView,
     logged_statuses: BTreeMap<GroupId, Status>,
@@ -260,6 +262,7 @@ impl Simulation {
             metadata_version,
             start_time: self.now,
             next_step_time: None,
+            running_iteration: None,
             idle_step_count: 0,
             view: NodeView::default(),
             logged_statuses: BTreeMap::new(),
@@ -298,7 +301,7 @@ impl Simulation {
     pub(crate) fn request_step(&mut self, key: ProcessKey, delay: Duration) {
         let time = self.now + delay;
         if let Some(process) = self.find_process(key)
-            && process.next_step_time.is_none_or(|step_time| time < step_time)
+            && process.next_step_time.is_none_or(|step_time| time < step_time && process.running_iteration.is_none())
         {
             process.next_step_time = Some(time);
             self.events.push(time, Event::StepProcess(key));
@@ -315,6 +318,13 @@ impl Simulation {
             self.request_step(key, wait);
             return Ok(());
         }
+        if let Some(duration) = self.draw_iteration_duration()
+            && let Some(process) = self.find_process(key).filter(|process| process.running_iteration.is_none())
+        {
+            process.running_iteration = Some((now, process.inbox.len()));
+            self.request_step(key, duration);
+            return Ok(());
+        }
         // A real loop can fire its timers before it has read every socket.
         let input_limit = if self.machines.is_none() && self.random.random_ratio(1, 10) {
             self.random.random_range(0..3)
@@ -327,8 +337,10 @@ impl Simulation {
     /// Runs one iteration of the shard's loop with up to `input_limit` inputs.
     pub(crate) fn step_process(&mut self, key: ProcessKey, input_limit: usize) -> Result<(), Violation> {
         let _span = tracing::info_span!("step", time = ?self.now, node = key.node_id).entered();
-        let Some(start_time) = self.get_process(key.node_id).map(|process| process.start_time) else { return Ok(()) };
-        let now = self.read_clocks(key.node_id, start_time);
+        let Some(process) = self.nodes[key.node_id as usize].process.as_deref_mut() else { return Ok(()) };
+        let (clock_time, input_limit) = process.running_iteration.take().unwrap_or((self.now, input_limit));
+        let (start_time, duration) = (process.start_time, self.now - clock_time);
+        let now = self.read_clocks(key.node_id, start_time + duration);
         let process = self.nodes[key.node_id as usize].process.as_deref_mut().expect("the process was found above");
         let input_count = process.inbox.len().min(input_limit);
         for input in process.inbox.drain(..input_count) {
@@ -349,8 +361,9 @@ impl Simulation {
         }
         let mut outputs = Vec::new();
         process.shard.poll_outputs(now, &mut outputs);
-        let mut delay = process.shard.get_next_deadline().duration_since(now.monotonic);
-        process.idle_step_count = if delay.is_zero() && input_count == 0 { process.idle_step_count + 1 } else { 0 };
+        let mut delay = process.shard.get_next_deadline().duration_since(now.monotonic + duration);
+        process.idle_step_count =
+            if (delay + duration).is_zero() && input_count == 0 { process.idle_step_count + 1 } else { 0 };
         require!(process.idle_step_count < MAX_IDLE_STEP_COUNT, Liveness, "the loop of node {} spins", key.node_id);
         if !process.inbox.is_empty() {
             delay = Duration::ZERO;

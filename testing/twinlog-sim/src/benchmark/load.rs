@@ -49,7 +49,9 @@ impl Simulation {
     fn draw_benchmark_key(&mut self) -> (u32, String) {
         let group_count = self.config.group_count;
         let popularity = Zipf::new(KEYS_PER_GROUP * f64::from(group_count), ZIPF_EXPONENT).expect("both are positive");
-        let key = format!("account-{}", self.random.sample(popularity));
+        let hot_key_percent = self.machines.as_ref().map_or(0, |machines| machines.hot_key_percent);
+        let is_hot = hot_key_percent > 0 && self.random.random_ratio(hot_key_percent, 100);
+        let key = format!("account-{}", if is_hot { 0.0 } else { self.random.sample(popularity) });
         ((xxh3_64(key.as_bytes()) % u64::from(group_count)) as u32, key)
     }
 }

@@ -1,6 +1,6 @@
 //! Measures a large cluster through one fault, in simulated time, with a store of limited capacity.
 //!
-//! The nodes have unlimited CPUs, so the figures show what they wait for, and not what they compute.
+//! A node's speed does not depend on its work, so the figures show what the nodes wait for, and not what they compute.
 
 mod load;
 mod report;
@@ -126,6 +126,12 @@ pub struct BenchmarkOptions {
     /// The number of nodes that have no CPU for a third of the time, in intervals of up to 20 ms
     #[arg(long = "starved-nodes", default_value_t = 0)]
     pub starved_node_count: u32,
+    /// The typical duration of a loop iteration, and wait of a storage job for a CPU, as on saturated machines
+    #[arg(long, default_value_t = 0)]
+    pub iteration_us: u64,
+    /// The share of the calls that go to one further key. The busiest node of a small cluster then has the load of a large one's
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
+    pub hot_key_percent: u32,
     /// Check neither logs nor replies, which halves the running time and changes no figure
     #[arg(long)]
     pub skip_checks: bool,
@@ -178,6 +184,8 @@ impl BenchmarkOptions {
             latency_tail_factor,
             skips_checks: self.skip_checks,
             starvation_intervals: starved_node_ids.map(|node_id| (node_id, Range::default())).collect(),
+            iteration_duration: Duration::from_micros(self.iteration_us),
+            hot_key_percent: self.hot_key_percent,
         };
         let mut simulation = Simulation::start_on_machines(config, Duration::ZERO, Some(machines))?;
         // No process has started yet, so this replaces the initial metadata.
@@ -257,7 +265,12 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
         simulation.start_fault(Fault::RackBandwidth { bytes_per_second });
     }
     let fence_count = simulation.sum_metric("fences_started")?;
-    let catch_up = simulation.run_phase(Simulation::run_until_paired)?;
+    let mut pairing_durations = [Duration::ZERO; 2];
+    let catch_up = simulation.run_phase(|simulation| {
+        let durations = simulation.run_until_paired()?;
+        pairing_durations = [50, 90].map(|percent| durations[(durations.len() - 1) * percent / 100]);
+        Ok(())
+    })?;
     let link_bytes = ["rack_0_link_bytes", "rack_1_link_bytes"].map(|name| simulation.statistics.get_count(name));
     let link_utilization = link_bytes_per_second.map(|bytes_per_second| {
         link_bytes[0].max(link_bytes[1]) as f64 / (bytes_per_second as f64 * catch_up.1.duration.as_secs_f64())
@@ -287,6 +300,7 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
         worst_second_p99: second_p99s.max().unwrap_or_default(),
         stall: LatencySummary::summarize_calls(samples, &fault_times).max,
         fencing_duration,
+        pairing_durations,
         solo_group_counts,
         catch_up_fence_count,
         link_utilization,
@@ -310,25 +324,25 @@ impl Simulation {
         Ok((start_time..self.now, PhaseReport { duration, store_counts, store_utilization, ..PhaseReport::default() }))
     }
 
-    fn run_until_paired(&mut self) -> Result<(), Violation> {
+    fn run_until_paired(&mut self) -> Result<Vec<Duration>, Violation> {
         self.run_until_each_group(0..self.config.group_count, "paired", Self::is_paired_on_placement)
     }
 
-    /// Runs until `condition` has held for each of `groups`, in their order.
+    /// Runs until `condition` has held for each of `groups`. Returns how long each has taken, in ascending order.
     fn run_until_each_group(
         &mut self,
         groups: impl IntoIterator<Item = u32>,
         description: &str,
         condition: impl Fn(&Self, u32) -> bool,
-    ) -> Result<(), Violation> {
-        let deadline = self.now + PHASE_TIMEOUT;
-        for group in groups {
-            while !condition(self, group) {
-                require!(self.now < deadline, Liveness, "group {group} is not {description} after {PHASE_TIMEOUT:?}");
-                self.run_for(POLL_INTERVAL)?;
-            }
+    ) -> Result<Vec<Duration>, Violation> {
+        let (start_time, mut groups, mut durations) = (self.now, Vec::from_iter(groups), Vec::new());
+        loop {
+            let duration = self.now - start_time;
+            durations.extend(groups.extract_if(.., |group| condition(self, *group)).map(|_| duration));
+            let Some(group) = groups.first() else { return Ok(durations) };
+            require!(duration < PHASE_TIMEOUT, Liveness, "group {group} is not {description} after {PHASE_TIMEOUT:?}");
+            self.run_for(POLL_INTERVAL)?;
         }
-        Ok(())
     }
 
     fn is_paired_on_placement(&self, group: u32) -> bool {

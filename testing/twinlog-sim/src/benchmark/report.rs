@@ -67,6 +67,8 @@ pub struct BenchmarkReport {
     pub stall: Duration,
     /// From the start of the fault until the register of each affected group names one replica.
     pub fencing_duration: Duration,
+    /// From the end of the fault until half of the groups, and 90% of them, are paired.
+    pub pairing_durations: [Duration; 2],
     /// By rack, the groups whose register names a replica there alone at the end of the fault.
     pub solo_group_counts: [usize; 2],
     /// The fences that have started during the catch-up.
@@ -122,13 +124,13 @@ impl fmt::Display for BenchmarkReport {
         writeln!(
             formatter,
             "stall {} ms, worst second's p99 {} ms, {} failed calls, one-copy p50 {:.1} times the healthy one\n\
-             all fenced after {} ms ({rack_a_count} groups in rack-a, {rack_b_count} in rack-b), all paired after {} ms",
+             all fenced after {} ms ({rack_a_count} groups in rack-a, {rack_b_count} in rack-b), paired after {} ms (half, 90%, all)",
             format_ms(self.stall),
             format_ms(self.worst_second_p99),
             self.count_failed_calls(),
             self.one_copy.latencies.p50.div_duration_f64(self.healthy.latencies.p50),
             format_ms(self.fencing_duration),
-            format_ms(self.catch_up.duration),
+            [self.pairing_durations[0], self.pairing_durations[1], self.catch_up.duration].map(format_ms).join(" / "),
         )?;
         let link = self.link_utilization.map(|share| format!(", {:.0}% of the rack link in use", share * 100.0));
         writeln!(formatter, "{} fences in the catch-up{}", self.catch_up_fence_count, link.unwrap_or_default())
