@@ -64,8 +64,8 @@ const MAX_INDIRECT_RESULTS: usize = 256;
 type IndirectCalls<'a> = FuturesUnordered<BoxFuture<'a, (usize, CallResult)>>;
 
 struct PendingCall {
-    /// The client's ID of the call. The shard sees the slab index instead, which is unique.
-    id: u64,
+    /// The client's ID of the call, unless it gets no reply. The shard sees the slab index instead, which is unique.
+    id: Option<u64>,
     kind: CallKind,
     reply_filter: ReplyFilter,
     memory_bytes: usize,
@@ -257,13 +257,17 @@ impl BatchSession<'_> {
         now: Instant,
     ) -> Result<Option<Call>, Error> {
         let call: Call = decode_request(encoded_call.clone())?;
-        let id = call.id;
+        let is_unanswered =
+            matches!(&call.request, Some(Request::Deliver(delivery)) if delivery.max_delay_ms.is_some());
+        let id = Some(call.id).filter(|_| !is_unanswered);
         let mut call = submit_call(self.caller, self.origin, metadata, call, arrival_time)?;
         if let Request::Deliver(delivery) = &call.request
             && delivery.node_id != self.caller.get_backend().metadata.get_node_id()
         {
-            self.caller.get_backend().channel_transport.route_request(delivery.clone())?;
-            self.queue_reply(id, CallResult::Deliver(Default::default()));
+            let result = self.caller.get_backend().channel_transport.route_request(delivery.clone());
+            if let Some(id) = id {
+                self.queue_reply(id, result.map(|()| CallResult::Deliver(Default::default()))?);
+            }
             return Ok(None);
         }
         let timeout_ms = call.times.get_remaining_ms(now)?;
@@ -347,10 +351,11 @@ impl BatchSession<'_> {
             result = CallResult::Error(*error);
         }
         self.pending_bytes -= pending.memory_bytes;
-        self.queue_reply(
-            pending.id,
-            finish_call(self.caller, pending.kind, pending.reply_filter, now - pending.times.arrival_time, result),
-        );
+        let result =
+            finish_call(self.caller, pending.kind, pending.reply_filter, now - pending.times.arrival_time, result);
+        if let Some(id) = pending.id {
+            self.queue_reply(id, result);
+        }
     }
 
     fn queue_reply(&mut self, id: u64, result: CallResult) {

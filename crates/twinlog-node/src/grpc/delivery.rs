@@ -48,8 +48,9 @@ impl ChannelTransport {
     }
 
     /// Sends a message of this node's shard to that of `node_id`.
-    pub fn send_message(&self, node_id: u32, message: Bytes) {
-        let _repeated_by_shard = self.route_request(DeliverRequest { message, node_id, ..Default::default() });
+    pub fn send_message(&self, node_id: u32, message: Bytes, max_delay: Option<Duration>) {
+        let max_delay_ms = max_delay.map(|delay| delay.as_millis() as u32);
+        let _repeated_by_shard = self.route_request(DeliverRequest { message, node_id, hop_count: 0, max_delay_ms });
     }
 
     /// Sends `request` one hop toward its node, or drops it. Fails unless the next node answers.
@@ -57,10 +58,23 @@ impl ChannelTransport {
         let destination = request.node_id;
         let hop = self.metadata.get_current().and_then(|metadata| self.select_hop(&metadata, &request));
         if let Some((node_id, link)) = hop {
-            let request = DeliverRequest { hop_count: request.hop_count.saturating_add(1), ..request };
-            let result = link.send_one_way(&request.into());
-            if node_id != destination {
-                self.update_relay_check(node_id, destination, |check| check.result = check.result.take().or(result));
+            let is_relay = node_id != destination;
+            // Only a reply shows that a relay has a route again.
+            let needs_reply =
+                is_relay && self.update_relay_check(node_id, destination, |check| check.failure_time.is_some());
+            let total_delay_ms = request.max_delay_ms.filter(|_| !needs_reply);
+            let max_delay_ms = total_delay_ms.map(|delay_ms| if is_relay { delay_ms / 2 } else { 0 });
+            let hop_count = request.hop_count.saturating_add(1);
+            let request = DeliverRequest { hop_count, max_delay_ms, ..request }.into();
+            if let Some((total_delay_ms, later_delay_ms)) = total_delay_ms.zip(max_delay_ms) {
+                link.send_without_reply(&request, Duration::from_millis((total_delay_ms - later_delay_ms).into()));
+            } else {
+                let result = link.send_one_way(&request);
+                if is_relay {
+                    self.update_relay_check(node_id, destination, |check| {
+                        check.result = check.result.take().or(result)
+                    });
+                }
             }
             if link.get_state() == LinkState::Responsive {
                 return Ok(());

@@ -19,6 +19,6 @@ pub use self::delivery::{Acknowledgement, Delivery};
 pub use self::expiry::HoldExpiry;
 pub use self::receiver::CreditReceiver;
 pub use self::rows::{RowKeys, Rows};
-pub use self::sender::{AcknowledgementEffect, CreditSender, DeliveryKind, StoppedChannel};
+pub use self::sender::{AcknowledgementEffect, CreditSender, DeliveryKind, DeliveryPriority, StoppedChannel};
 pub use self::transaction::{Transaction, TransactionCounts};
 pub use self::transfer::Transfer;

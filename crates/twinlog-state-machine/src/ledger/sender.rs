@@ -19,7 +19,7 @@ use crate::{AppliedState, ChannelPosition, CreditOrigin, CreditRef, LedgerState,
 /// The most settled positions in one lookup.
 const MAX_LOOKUP_COUNT: usize = 64;
 
-/// A channel has at most one delivery of each kind in progress.
+/// A channel has at most one delivery of each kind in progress, besides one of [`DeliveryPriority::Low`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DeliveryKind {
     /// Has the credits that the destination is not known to have.
@@ -28,6 +28,17 @@ pub enum DeliveryKind {
     Confirmation = 1,
     /// Has no credit, and asks whether the destination is paired and checked (X20). It belongs to no channel.
     Probe = 2,
+}
+
+/// How soon the source needs the outcome of a delivery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DeliveryPriority {
+    /// Like `Normal`, and the acknowledgement may wait for another message. The channel's next credit does not wait for it.
+    Low,
+    /// The credits may wait for a flush of the destination's other entries.
+    Normal,
+    /// A call waits, an earlier attempt has failed, or the destination may not know priorities.
+    High,
 }
 
 /// What the source has learned from an acknowledgement.
@@ -60,6 +71,10 @@ struct Channel {
     names_predecessor: bool,
     /// For each [`DeliveryKind`] with credits, set while the caller has such a delivery queued or in flight.
     is_scheduled: [bool; 2],
+    /// Only the first delivery may have a low priority, because the next one repeats its credits.
+    has_had_delivery: bool,
+    /// The credits below this sequence are in a delivery of low priority, for which `is_scheduled` is not set.
+    low_priority_end: u64,
 }
 
 /// What one leader knows about the credits in its outbox. Every `ledger` is the state at the end of its log.
@@ -160,7 +175,9 @@ impl CreditSender {
     pub fn schedule_deliveries(&mut self, destination_group: u32, mut visit: impl FnMut(DeliveryKind)) {
         let Some(channel) = self.channels.get_mut(&destination_group) else { return };
         for kind in [DeliveryKind::Credits, DeliveryKind::Confirmation] {
-            let first_sequence = channel.pending_sequences[channel.select_credits(kind)].first();
+            let min_sequence = if kind == DeliveryKind::Credits { channel.low_priority_end } else { 0 };
+            let sequences = &channel.pending_sequences[channel.select_credits(kind)];
+            let first_sequence = sequences.iter().find(|sequence| **sequence >= min_sequence);
             if first_sequence.is_some_and(|sequence| *sequence < self.sendable_end)
                 && !std::mem::replace(&mut channel.is_scheduled[kind as usize], true)
             {
@@ -169,25 +186,29 @@ impl CreditSender {
         }
     }
 
-    pub fn end_delivery(&mut self, destination_group: u32, kind: DeliveryKind) {
-        if let Some(channel) = self.channels.get_mut(&destination_group) {
-            channel.is_scheduled[kind as usize] = false;
+    pub fn end_delivery(&mut self, destination_group: u32, kind: DeliveryKind, priority: DeliveryPriority) {
+        match self.channels.get_mut(&destination_group) {
+            Some(channel) if priority == DeliveryPriority::Low => channel.low_priority_end = 0,
+            Some(channel) => channel.is_scheduled[kind as usize] = false,
+            None => {}
         }
     }
 
-    /// Appends a scheduled [`Delivery`] to `output`, and returns the number of its credits. Returns `None` if there is
-    /// nothing to send. `max_term` bounds the terms of all acknowledgements of the channel, also those to earlier leaders.
+    /// Appends a scheduled [`Delivery`] to `output`, and returns the number of its credits and its priority, which is
+    /// at least `min_priority`. Returns `None` if there is nothing to send.
+    /// `max_term` bounds the terms of all acknowledgements of the channel, also those to earlier leaders.
     /// Without it, the delivery names its predecessor. The debits after `two_copy_index` rely on a tail,
     /// which is in the rack of its survivor if `is_tail_local`.
     pub fn encode_delivery(
         &mut self,
         ledger: &LedgerState,
-        (destination_group, kind): (u32, DeliveryKind),
+        (destination_group, kind, min_priority): (u32, DeliveryKind, DeliveryPriority),
         max_term: Option<u64>,
         (two_copy_index, is_tail_local): (LogIndex, bool),
         output: &mut Vec<u8>,
-    ) -> Option<usize> {
+    ) -> Option<(usize, DeliveryPriority)> {
         let channel = self.channels.get_mut(&destination_group)?;
+        channel.low_priority_end = 0;
         let indexes = channel.select_credits(kind);
         let sequences = channel.pending_sequences[indexes.clone()].iter().take(MAX_DELIVERY_CREDIT_COUNT);
         let (mut credits, mut byte_count) = (SmallVec::<[_; 4]>::new(), 0);
@@ -216,7 +237,17 @@ impl CreditSender {
         };
         let relies_on_tail = credits.last().is_some_and(|credit| credit.index > two_copy_index);
         Delivery::encode(output, self.generation, (relies_on_tail, is_tail_local), predecessor, &credits);
-        Some(credits.len())
+        let has_had_delivery = std::mem::replace(&mut channel.has_had_delivery, true);
+        let priority = if has_had_delivery { min_priority.max(DeliveryPriority::Normal) } else { min_priority };
+        channel.is_scheduled[kind as usize] = true;
+        // A delivery that has omitted sendable credits must not delay them.
+        let next_sequence = channel.pending_sequences.get(indexes.start + credits.len());
+        if priority > DeliveryPriority::Low || next_sequence.is_some_and(|sequence| *sequence < self.sendable_end) {
+            return Some((credits.len(), priority.max(DeliveryPriority::Normal)));
+        }
+        channel.is_scheduled[kind as usize] = false;
+        channel.low_priority_end = credits[credits.len() - 1].sequence + 1;
+        Some((credits.len(), priority))
     }
 
     /// Returns the next destinations whose settled position is needed.
@@ -252,12 +283,16 @@ impl CreditSender {
     ) -> AcknowledgementEffect {
         let Acknowledgement { first_sequence, received, has_two_copies, .. } = *acknowledgement;
         let Some(channel) = self.channels.get_mut(&destination_group) else { return AcknowledgementEffect::Continue };
-        let Ok(first_index) = channel.pending_sequences.binary_search(&first_sequence) else {
-            return AcknowledgementEffect::Continue;
-        };
         let last_index = channel.pending_sequences.binary_search(&received.sequence).ok();
-        let Some(last_index) = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received)
-        else {
+        let last_index = last_index.filter(|_| get_credit(ledger, received.sequence).get_position() == received);
+        // The index of the first credit of the delivery that is still pending, and a bound on the number of those.
+        let (first_index, credit_count) = match (channel.pending_sequences.binary_search(&first_sequence), last_index) {
+            (Ok(first_index), _) => (first_index, acknowledgement.credit_count),
+            // The delivery has repeated credits that are no longer pending, and had all others up to `received`.
+            (Err(0), Some(last_index)) if acknowledgement.is_match => (0, last_index + 1),
+            (Err(_), _) => return AcknowledgementEffect::Continue,
+        };
+        let Some(last_index) = last_index else {
             channel.single_copy_count = 0;
             channel.names_predecessor = true;
             let is_current = |settled: &_| acknowledgement.predecessor == Predecessor::Acknowledged(*settled);
@@ -271,7 +306,7 @@ impl CreditSender {
         }
         // Only a delivery of a credit shows whether it was rejected, so the earlier and later ones are sent again.
         channel.single_copy_count = 0;
-        let credit_count = if first_index == 0 { acknowledgement.credit_count.min(last_index + 1) } else { 0 };
+        let credit_count = if first_index == 0 { credit_count.min(last_index + 1) } else { 0 };
         let Some(&last_sequence) = channel.pending_sequences[..credit_count].last() else {
             return AcknowledgementEffect::Continue;
         };
@@ -280,7 +315,7 @@ impl CreditSender {
             false => get_credit(ledger, last_sequence).get_position(),
         };
         channel.acknowledged = Some(position);
-        self.settlements.push((destination_group, position, first_sequence));
+        self.settlements.push((destination_group, position, channel.pending_sequences[0]));
         if acknowledgement.relies_on_tail && self.copy_predecessors.entry(destination_group).or_default().is_none() {
             self.unknown_positions.insert(destination_group);
         }

@@ -342,16 +342,24 @@ impl TestSource {
     }
 
     fn create_delivery(&mut self, kind: DeliveryKind) -> Option<Delivery> {
+        Some(self.create_delivery_with_priority(kind, DeliveryPriority::High)?.0)
+    }
+
+    fn create_delivery_with_priority(
+        &mut self,
+        kind: DeliveryKind,
+        min_priority: DeliveryPriority,
+    ) -> Option<(Delivery, DeliveryPriority)> {
         let mut output = Vec::new();
-        self.sender.encode_delivery(
+        let (_, priority) = self.sender.encode_delivery(
             self.state.get_ledger(),
-            (7, kind),
+            (7, kind, min_priority),
             Some(MAX_TERM),
             (LogIndex(u64::MAX), false),
             &mut output,
         )?;
         let message = Bytes::from(output);
-        Some(Delivery::decode(0, &mut Decoder::new(&message), &message).unwrap())
+        Some((Delivery::decode(0, &mut Decoder::new(&message), &message).unwrap(), priority))
     }
 
     fn acknowledge_delivery(
@@ -374,7 +382,7 @@ impl TestSource {
             generation: 1,
             term: MAX_TERM,
         };
-        self.sender.end_delivery(7, DeliveryKind::Credits);
+        self.sender.end_delivery(7, DeliveryKind::Credits, DeliveryPriority::High);
         self.sender.handle_acknowledgement(self.state.get_ledger(), 7, &acknowledgement, |_, _| {})
     }
 
@@ -400,6 +408,42 @@ fn confirmation_resumes_when_the_source_has_two_copies_again() {
     assert_eq!(source.set_protected_index(0), []);
     assert!(source.create_delivery(DeliveryKind::Confirmation).is_none());
     assert_eq!(source.set_protected_index(2), [DeliveryKind::Confirmation]);
+}
+
+#[test]
+fn next_credit_does_not_wait_for_a_delayed_acknowledgement_and_needs_one_delivery() {
+    for acknowledgement_order in [[0, 1], [1, 0]] {
+        let (mut source, mut log) = (TestSource::with_leading_record(), TestLog::default());
+        let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
+        let acknowledgements =
+            [(1, DeliveryPriority::Low), (2, DeliveryPriority::Normal)].map(|(index, expected_priority)| {
+                assert_eq!(source.set_protected_index(index), [DeliveryKind::Credits]);
+                let (delivery, priority) =
+                    source.create_delivery_with_priority(DeliveryKind::Credits, DeliveryPriority::Low).unwrap();
+                assert_eq!((delivery.credit_count, priority), (index as usize, expected_priority));
+                source.sender.schedule_deliveries(7, |kind| panic!("a delivery of {kind:?} repeats the one in flight"));
+                Acknowledgement { has_two_copies: true, ..log.apply_delivery(&mut receiver, &delivery) }
+            });
+        let mut sequences = Vec::new();
+        for index in acknowledgement_order {
+            let ledger = source.state.get_ledger();
+            source
+                .sender
+                .handle_acknowledgement(ledger, 7, &acknowledgements[index], |sequence, _| sequences.push(sequence));
+        }
+        assert_eq!((sequences, source.sender.get_pending_count()), (vec![1, 2], 0));
+    }
+}
+
+#[test]
+fn credit_is_sent_again_after_a_delivery_of_low_priority_that_has_not_settled_it() {
+    let mut source = TestSource::with_leading_record();
+    source.set_protected_index(2);
+    source.create_delivery_with_priority(DeliveryKind::Credits, DeliveryPriority::Low).unwrap();
+    source.sender.end_delivery(7, DeliveryKind::Credits, DeliveryPriority::Low);
+    let mut kinds = Vec::new();
+    source.sender.schedule_deliveries(7, |kind| kinds.push(kind));
+    assert_eq!(kinds, [DeliveryKind::Credits]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod checkpoint;
 mod compaction;
 mod context;
 mod file_check;
+mod flush_deferral;
 mod jobs;
 mod key_filters;
 mod manifest_writer;

@@ -7,6 +7,7 @@ use twinlog_core::{MonotonicTime, TimerTable};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Timer {
     FlushRetry,
+    DeferredFlush,
     IdleFrame,
     WalPreparationRetry,
     SpaceCheck,

@@ -1,4 +1,5 @@
 //! Group commit: the WAL is flushed at once when it is idle, and writes that arrive meanwhile form the next batch.
+//! Only deferrable writes wait for a later one ([`FlushDeferral`]).
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,6 +9,7 @@ use twinlog_consensus::{Entry, GroupId, MonotonicTime};
 
 use super::RETRY_DELAY;
 use super::context::Context;
+use super::flush_deferral::FlushDeferral;
 use super::scheduler::IoClass;
 use super::timers::Timer;
 use crate::disk::Disk;
@@ -48,6 +50,7 @@ pub(super) struct Wal {
     /// The records that wait for the next flush.
     records: Vec<u8>,
     spare_records: Vec<u8>,
+    pub deferral: FlushDeferral,
     last_sequence: WriteSequence,
     /// The last write that is in a flush or is durable.
     submitted_sequence: WriteSequence,
@@ -88,6 +91,7 @@ impl Wal {
         Self {
             records: Vec::new(),
             spare_records: Vec::new(),
+            deferral: FlushDeferral::default(),
             last_sequence: directory.last_sequence,
             submitted_sequence: directory.last_sequence,
             durable_sequence: directory.last_sequence,
@@ -205,6 +209,7 @@ impl Wal {
         self.logged_bytes += byte_count;
         context.space.record_consumption(self.estimate_disk_bytes(byte_count));
         context.timers.request_poll();
+        self.deferral.record_write();
         self.last_sequence = self.get_next_sequence();
         self.last_sequence
     }
@@ -253,7 +258,7 @@ impl Wal {
         if self.is_current_file_lost() {
             self.request_file_switch(context);
         }
-        let has_work = self.is_waiting_for_space || !self.records.is_empty();
+        let has_work = self.poll_flush_deadline(context) || self.is_waiting_for_space;
         if !context.timers.is_running(Timer::FlushRetry)
             && let Some(writer) = self.writer.take_if(|_| has_work)
         {
@@ -269,6 +274,18 @@ impl Wal {
         if context.requests.take_wal_cleanup() || context.space.is_full() {
             self.delete_unused_wal_files(context, is_checkpoint_running);
         }
+    }
+
+    /// Returns whether the records need a flush now, and otherwise starts the timer for theirs.
+    fn poll_flush_deadline(&mut self, context: &mut Context) -> bool {
+        let now = context.timers.get_time();
+        let Some(deadline) = self.deferral.poll_flush_deadline(now) else { return false };
+        if deadline <= now {
+            context.timers.cancel_timer(Timer::DeferredFlush);
+        } else if !context.timers.is_running(Timer::DeferredFlush) {
+            context.timers.set_deadline(Timer::DeferredFlush, deadline);
+        }
+        deadline <= now
     }
 
     /// Returns whether the files that wait for a checkpoint take more space than the disk has left.
@@ -287,6 +304,7 @@ impl Wal {
         });
         if let Some(batch) = &batch {
             self.submitted_sequence = batch.last_sequence;
+            self.deferral.record_flush_start();
             self.flush = Some((context.timers.get_time(), batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = self.is_current_file_lost();

@@ -82,7 +82,8 @@ impl Link {
 
     /// Queues `request`, which the node gives up at `deadline`.
     pub fn start_attempt(&self, request: &Request, deadline: Instant) -> Attempt {
-        let (attempt, result) = QueuedAttempt::new(request, deadline);
+        let (reply, result) = oneshot::channel();
+        let attempt = QueuedAttempt::new(request, deadline, Some(reply));
         let is_claimed = attempt.is_claimed.clone();
         let _stopped = self.attempts.send(attempt);
         Attempt { is_claimed, result }
@@ -90,10 +91,24 @@ impl Link {
 
     /// Queues `request`, whose result the caller may ignore. Drops it if [`MAX_ONE_WAY_BYTES`] are waiting.
     pub fn send_one_way(&self, request: &Request) -> Option<oneshot::Receiver<CallResult>> {
+        let (reply, result) = oneshot::channel();
+        self.queue_one_way(request, Some(reply), Duration::ZERO).map(|()| result)
+    }
+
+    /// Like [`Self::send_one_way`], for a request that gets no reply. It waits up to `max_delay` for another request.
+    pub fn send_without_reply(&self, request: &Request, max_delay: Duration) {
+        self.queue_one_way(request, None, max_delay);
+    }
+
+    fn queue_one_way(
+        &self,
+        request: &Request,
+        reply: Option<oneshot::Sender<CallResult>>,
+        max_delay: Duration,
+    ) -> Option<()> {
         let permit = self.one_way_capacity.clone().try_acquire_many_owned(request.encoded_len() as u32).ok()?;
-        let (attempt, result) = QueuedAttempt::new(request, Instant::now() + ONE_WAY_TIMEOUT);
-        let _stopped = self.attempts.send(QueuedAttempt { _permit: Some(permit), ..attempt });
-        Some(result)
+        let attempt = QueuedAttempt::new(request, Instant::now() + max_delay + ONE_WAY_TIMEOUT, reply);
+        self.attempts.send(QueuedAttempt { max_delay, _permit: Some(permit), ..attempt }).ok()
     }
 }
 

@@ -3,6 +3,7 @@
 //! Silence is counted in ticks of this task and not by the clock, so a pause of this process is no evidence.
 
 use std::{
+    collections::VecDeque,
     future::poll_fn,
     pin::pin,
     sync::{
@@ -75,6 +76,11 @@ pub(crate) const MAX_FORWARDED_REQUEST_BYTES: usize = twinlog_proto::limits::MAX
 /// All other sockets are served before each reply of this size is decoded.
 const LARGE_REPLY_BYTES: usize = 16 << 10;
 
+/// Delayed attempts leave at once when they reach this number.
+const MAX_DELAYED_ATTEMPT_COUNT: usize = 32;
+/// The ID of a call that needs no reply. It is no key of `sent_attempts`.
+const UNANSWERED_CALL_ID: u64 = u32::MAX as u64;
+
 type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) struct StreamSettings {
@@ -105,6 +111,8 @@ struct LinkTask<'a> {
     state: watch::Sender<LinkState>,
     /// The attempts that have been sent and not answered, by call ID.
     sent_attempts: Slab<oneshot::Sender<CallResult>>,
+    /// The attempts that wait to share a packet with another.
+    delayed_attempts: VecDeque<QueuedAttempt>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -124,17 +132,19 @@ pub(super) struct QueuedAttempt {
     pub deadline: Instant,
     /// Set by whichever comes first: the stream that sends the attempt, or the call that abandons it.
     pub is_claimed: Arc<AtomicBool>,
-    pub reply: oneshot::Sender<CallResult>,
+    /// `None` if the node sends no reply.
+    pub reply: Option<oneshot::Sender<CallResult>>,
+    /// For how long the attempt may wait for another.
+    pub max_delay: Duration,
     /// Limits the queue's memory for an attempt that no client's budget covers.
     pub _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl QueuedAttempt {
-    pub fn new(request: &Request, deadline: Instant) -> (Self, oneshot::Receiver<CallResult>) {
+    pub fn new(request: &Request, deadline: Instant, reply: Option<oneshot::Sender<CallResult>>) -> Self {
         let mut encoded_request = Vec::with_capacity(request.encoded_len());
         request.encode(&mut encoded_request);
-        let (reply, result) = oneshot::channel();
-        (Self { encoded_request, deadline, is_claimed: Arc::default(), reply, _permit: None }, result)
+        Self { encoded_request, deadline, is_claimed: Arc::default(), reply, max_delay: Duration::ZERO, _permit: None }
     }
 }
 
@@ -144,7 +154,13 @@ pub(super) async fn keep_stream_open(
     attempts: mpsc::UnboundedReceiver<QueuedAttempt>,
     state: watch::Sender<LinkState>,
 ) {
-    let mut task = LinkTask { settings: &settings, attempts, state, sent_attempts: Slab::new() };
+    let mut task = LinkTask {
+        settings: &settings,
+        attempts,
+        state,
+        sent_attempts: Slab::new(),
+        delayed_attempts: VecDeque::new(),
+    };
     let mut backoff = Backoff::new(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
     loop {
         // An abandoned handshake would only add to the work of a busy node.
@@ -254,6 +270,7 @@ impl LinkTask<'_> {
         tracing::debug!(cause, "cannot forward calls");
         self.set_state(LinkState::Failed(cause.into()));
         self.sent_attempts.clear();
+        self.delayed_attempts.clear();
     }
 
     /// Runs `future`. Meanwhile the attempts of a failed link are dropped, and those of a new link wait.
@@ -284,13 +301,16 @@ impl LinkTask<'_> {
         let mut ticks = interval(self.settings.tick_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_tick_count, mut is_ping_pending, mut is_closing) = (0, false, false);
+        let mut delay_timer = pin!(sleep(Duration::ZERO));
         self.set_state(LinkState::Responsive);
         loop {
             if is_closing && self.sent_attempts.is_empty() {
                 return "the connection is closing".into();
             }
             let can_send = !is_closing && silent_tick_count < SILENCE_TICK_COUNT && !writer.has_unsent_bytes();
-            let mut has_answered = false;
+            // Unanswered calls can fill the window of a silent node, and no other could then reveal that silence.
+            let awaits_node = !self.sent_attempts.is_empty() || writer.has_unsent_bytes();
+            let (mut has_answered, mut first_attempt) = (false, None);
             tokio::select! {
                 biased;
                 Some(batch) = batches.next() => match batch {
@@ -306,11 +326,12 @@ impl LinkTask<'_> {
                     if result.is_err() {
                         writer.discard_unsent_bytes();
                     }
+                    has_answered = self.sent_attempts.is_empty();
                 }
                 pong = poll_fn(|context| pings.poll_pong(context)), if is_ping_pending => {
                     (has_answered, is_ping_pending) = (pong.is_ok(), false);
                 }
-                _ = ticks.tick(), if !self.sent_attempts.is_empty() => {
+                _ = ticks.tick(), if awaits_node => {
                     silent_tick_count += 1;
                     // A node that reads no further call is of no use, even if it answers pings.
                     if silent_tick_count >= PING_TICK_COUNT && !is_ping_pending && !writer.has_unsent_bytes() {
@@ -324,11 +345,25 @@ impl LinkTask<'_> {
                 }
                 () = &mut closing_notice, if !is_closing => is_closing = true,
                 Some(attempt) = self.attempts.recv(), if can_send => {
-                    if self.sent_attempts.is_empty() {
-                        ticks.reset();
+                    if attempt.max_delay.is_zero() || self.delayed_attempts.len() >= MAX_DELAYED_ATTEMPT_COUNT {
+                        first_attempt = Some(attempt);
+                    } else {
+                        let deadline = tokio::time::Instant::now() + attempt.max_delay;
+                        if self.delayed_attempts.is_empty() || deadline < delay_timer.deadline() {
+                            delay_timer.as_mut().reset(deadline);
+                        }
+                        self.delayed_attempts.push_back(attempt);
                     }
-                    split_into_frames(self.encode_batch(attempt).into()).for_each(|frame| writer.queue_bytes(frame));
                 }
+                () = &mut delay_timer, if can_send && !self.delayed_attempts.is_empty() => {
+                    first_attempt = self.delayed_attempts.pop_front();
+                }
+            }
+            if let Some(attempt) = first_attempt {
+                if self.sent_attempts.is_empty() {
+                    ticks.reset();
+                }
+                split_into_frames(self.encode_batch(attempt).into()).for_each(|frame| writer.queue_bytes(frame));
             }
             if has_answered && std::mem::take(&mut silent_tick_count) >= SILENCE_TICK_COUNT {
                 self.set_state(LinkState::Responsive);
@@ -341,13 +376,15 @@ impl LinkTask<'_> {
         let now = Instant::now();
         let mut batch = Vec::with_capacity(first_attempt.encoded_request.len() + 1024);
         batch.resize(PREFIX_BYTES, 0);
-        let later_attempts = std::iter::from_fn(|| self.attempts.try_recv().ok());
+        let later_attempts =
+            std::iter::from_fn(|| self.attempts.try_recv().ok().or_else(|| self.delayed_attempts.pop_front()));
         for attempt in std::iter::once(first_attempt).chain(later_attempts).take(MAX_BATCH_CALLS) {
             if attempt.is_claimed.swap(true, Relaxed) {
                 continue;
             }
             let timeout_ms = attempt.deadline.saturating_duration_since(now).as_millis().max(1) as u32;
-            let call = Call { id: self.sent_attempts.insert(attempt.reply) as u64, timeout_ms, request: None };
+            let id = attempt.reply.map_or(UNANSWERED_CALL_ID, |reply| self.sent_attempts.insert(reply) as u64);
+            let call = Call { id, timeout_ms, request: None };
             encode_key(CALLS_FIELD, WireType::LengthDelimited, &mut batch);
             encode_varint((call.encoded_len() + attempt.encoded_request.len()) as u64, &mut batch);
             call.encode_raw(&mut batch);

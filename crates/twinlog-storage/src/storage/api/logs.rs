@@ -118,6 +118,16 @@ impl Storage {
         self.wal.get_last_sequence()
     }
 
+    /// While this is set, a write may wait a few milliseconds for the flush of a later one.
+    pub fn set_writes_deferrable(&mut self, is_deferrable: bool) {
+        self.wal.deferral.set_deferring(is_deferrable);
+    }
+
+    /// Returns whether writes have followed the last `poll_jobs`, and all of them are deferrable.
+    pub fn are_new_writes_deferrable(&self) -> bool {
+        self.wal.deferral.are_new_writes_deferrable()
+    }
+
     /// Returns the sequence up to which writes are durable.
     pub fn get_durable_sequence(&self) -> WriteSequence {
         self.wal.get_durable_sequence()

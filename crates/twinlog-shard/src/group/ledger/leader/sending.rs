@@ -7,7 +7,8 @@ use twinlog_consensus::{GroupId, MonotonicTime, ReadRound};
 use twinlog_proto::limits::MAX_CREDITS;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{
-    Acknowledgement, AcknowledgementEffect, CreditSender, DeliveryKind, LedgerState, RowKey, Rows, Transfer,
+    Acknowledgement, AcknowledgementEffect, CreditSender, DeliveryKind, DeliveryPriority, LedgerState, RowKey, Rows,
+    Transfer,
 };
 
 use super::{LeaderLog, LedgerLeader};
@@ -130,8 +131,8 @@ impl LedgerLeader {
     ) -> Option<usize> {
         let safety = self.debit_safety.filter(|_| self.handle == task.source)?;
         let copies = (safety.get_replica_index(), safety.is_confined_to_rack());
-        let channel = (task.destination_group.0, task.kind);
-        self.sender.encode_delivery(state, channel, find_max_term(self.inherited_at), copies, output)
+        let channel = (task.destination_group.0, task.kind, DeliveryPriority::High);
+        Some(self.sender.encode_delivery(state, channel, find_max_term(self.inherited_at), copies, output)?.0)
     }
 
     /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.
@@ -154,7 +155,7 @@ impl LedgerLeader {
             } else if task.kind == DeliveryKind::Confirmation && !acknowledgement.has_two_copies {
                 channels.retry_delivery(task);
             } else {
-                self.sender.end_delivery(group, task.kind);
+                self.sender.end_delivery(group, task.kind, DeliveryPriority::High);
             }
         }
         self.schedule_deliveries(log, destination_group);
