@@ -49,6 +49,10 @@ define_counters! {
     elections_won,
     /// Solo subterms that a leader started because its peer failed or was far behind.
     fences_started,
+    /// Pairs that a leader has left, so that a holder commits in place of its slow peer (B1).
+    bypasses_started,
+    /// How often most peers have found this node slow.
+    slow_episodes,
     leadership_transfers,
     peer_suspicions,
     /// Suspicions of a process that turned out to be running.

@@ -60,6 +60,14 @@ pub(crate) struct ExposedRecord {
     pub logical_time: Lookup<u64>,
 }
 
+/// The probe of another node's sweep, which waits for a proof of leadership.
+#[derive(Clone, Copy)]
+pub(crate) struct PendingProbe {
+    pub round: ReadRound,
+    /// The commit index at the probe's arrival.
+    pub commit_index: LogIndex,
+}
+
 /// A group, and the term in which this node leads it.
 pub(crate) type Leadership = (GroupId, Term);
 
@@ -72,8 +80,7 @@ pub(crate) struct RepairCursors {
     trim_limits: BTreeMap<GroupId, TrimLimit>,
     /// One for each leader whose peer lacks the space to catch up.
     exposed_records: BTreeMap<GroupId, ExposedRecord>,
-    /// The probes of other sweeps that wait for a proof of leadership.
-    pending_probes: Vec<(ReplyAddress, ReadRound)>,
+    pending_probes: Vec<(ReplyAddress, PendingProbe)>,
 }
 
 impl RepairCursors {
@@ -178,11 +185,11 @@ impl RepairCursors {
         };
     }
 
-    pub fn add_pending_probe(&mut self, address: ReplyAddress, round: ReadRound) {
-        self.pending_probes.push((address, round));
+    pub fn add_pending_probe(&mut self, address: ReplyAddress, probe: PendingProbe) {
+        self.pending_probes.push((address, probe));
     }
 
-    pub fn take_pending_probes(&mut self) -> Vec<(ReplyAddress, ReadRound)> {
+    pub fn take_pending_probes(&mut self) -> Vec<(ReplyAddress, PendingProbe)> {
         mem::take(&mut self.pending_probes)
     }
 }

@@ -24,6 +24,7 @@ use crate::interface::{Now, Output};
 use crate::lifecycle::Lifecycle;
 use crate::peers::{FailureMonitor, PeerTable};
 use crate::scheduler::GroupScheduler;
+use crate::slowness::SlownessMonitor;
 use crate::stages::{StageMonitor, WorkTotals};
 use crate::tail::{TailHost, TailIo};
 use crate::time::NodeClock;
@@ -48,6 +49,7 @@ pub(crate) struct ShardContext {
 
     pub peers: PeerTable,
     pub failure_monitor: FailureMonitor,
+    pub slowness: SlownessMonitor,
     pub catch_up: CatchUpScheduler,
     pub credit_order: CreditOrder,
     pub calls: NodeCalls,
@@ -70,8 +72,8 @@ impl ShardContext {
 
     /// Makes one call on the host of the tails.
     pub fn step_tails<T>(&mut self, call: impl FnOnce(&mut TailHost, &mut TailIo) -> T) -> T {
-        let Self { now, config, metadata, storage, peers, witness, tails, .. } = self;
-        call(tails, &mut TailIo { now: now.monotonic, config, metadata, storage, peers, witness })
+        let Self { now, config, metadata, storage, peers, slowness, witness, tails, .. } = self;
+        call(tails, &mut TailIo { now: now.monotonic, config, metadata, storage, peers, slowness, witness })
     }
 
     /// Returns the newest format that this node may store and send.

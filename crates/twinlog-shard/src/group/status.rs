@@ -54,7 +54,8 @@ impl Group {
             Role::Stopped => api::ReplicaRole::Stopped,
         };
         let (commit_stall, store_stall) = (self.describe_commit_stall(context), self.describe_store_stall(context));
-        let state = match status.group_state {
+        let bypasses_peer = self.commits_with_bypassed_peer(context);
+        let state = match if bypasses_peer { GroupState::Paired } else { status.group_state } {
             _ if commit_stall.is_some() || store_stall.is_some() => api::GroupState::Unavailable,
             GroupState::Unavailable => api::GroupState::Unavailable,
             GroupState::Paired if self.is_peer_presumed_damaged(context) => api::GroupState::CatchingUp,
@@ -105,7 +106,8 @@ impl Group {
             learner_node_id: status.learner.map(|learner| learner.node_id.0),
             holder_node_id: self.replica.get_holder().map(|holder| holder.replica_id.node_id.0),
             tail_protected: replication.tail_index > LogIndex(0) && replication.first_corrupt_offset.is_none(),
-            tail_immovable: self.replica.get_holder().is_some() && !self.can_move_tail(context),
+            bypasses_peer,
+            tail_immovable: self.replica.get_holder().is_some() && !bypasses_peer && !self.can_move_tail(context),
             known_holder_node_ids: match status.role {
                 Role::Leader => Vec::from_iter(BTreeSet::from_iter(self.list_holder_node_ids(context).map(|id| id.0))),
                 _ => Vec::new(),

@@ -1,6 +1,6 @@
 //! Derives events and their causes from two consecutive statuses of a replica.
 
-use twinlog_consensus::{BlockedReason, CommitMode, GroupState, Role, Status, StopReason};
+use twinlog_consensus::{BlockedReason, CommitMode, GroupState, Replica, Role, Status, StopReason};
 
 use super::Group;
 use crate::context::ShardContext;
@@ -20,6 +20,7 @@ struct ObservedStatus {
     role: Role,
     commit_mode: Option<CommitMode>,
     is_paired: bool,
+    is_bypassing: bool,
     is_transferring_leadership: bool,
     has_invalid_register: bool,
     blocked_cause: Option<&'static str>,
@@ -39,6 +40,7 @@ impl Default for ObservedStatus {
             role: Role::Follower,
             commit_mode: None,
             is_paired: false,
+            is_bypassing: false,
             is_transferring_leadership: false,
             has_invalid_register: false,
             blocked_cause: None,
@@ -47,11 +49,13 @@ impl Default for ObservedStatus {
 }
 
 impl ObservedStatus {
-    fn new(status: &Status, has_entries: bool) -> Self {
+    fn new(status: &Status, replica: &Replica) -> Self {
+        let has_entries = replica.get_log().get_last_index().0 > 0;
         Self {
             role: status.role,
             commit_mode: status.commit_mode,
             is_paired: status.group_state == GroupState::Paired,
+            is_bypassing: replica.is_bypassing_peer(),
             is_transferring_leadership: status.is_transferring_leadership,
             has_invalid_register: status.register_error.is_some(),
             blocked_cause: describe_blocked_reason(status, has_entries),
@@ -82,7 +86,8 @@ impl StatusObserver {
         // Without a request of the shard, a replica fences only a peer that takes no part.
         let default_fence_cause = peer.failure.unwrap_or("the peer's replica is missing, stopped or unable to vote");
         let fence_cause = self.fence_cause.unwrap_or(default_fence_cause);
-        self.fence_cause = matches!(current.commit_mode, Some(Fencing | Solo)).then_some(fence_cause);
+        self.fence_cause =
+            (matches!(current.commit_mode, Some(Fencing | Solo)) && !current.is_bypassing).then_some(fence_cause);
         let mut events = Vec::new();
         if current.role == Role::Candidate && previous.role != Role::Candidate {
             events.push((EventKind::CampaignStarted, peer.failure.unwrap_or("the group has no leader")));
@@ -95,6 +100,14 @@ impl StatusObserver {
                 events.push((EventKind::FenceStarted, fence_cause));
             }
             (Some(_), None) => events.push((EventKind::SteppedDown, previous.describe_step_down(current))),
+            (Some(Fencing), Some(Solo)) if current.is_bypassing => {
+                events.push((EventKind::Bypassed, "the peer is slow"))
+            }
+            _ if current.is_bypassing => {}
+            (Some(_), Some(Fencing)) if previous.is_bypassing => events.push((EventKind::FenceStarted, fence_cause)),
+            (Some(_), Some(Paired)) if previous.is_bypassing => {
+                events.push((EventKind::Rejoined, "the bypass has ended"))
+            }
             (Some(Paired), Some(Moving)) => events.push((EventKind::FenceStarted, "the peer is being replaced")),
             (Some(Paired | Moving), Some(Fencing)) => events.push((EventKind::FenceStarted, fence_cause)),
             (Some(Fencing), Some(Solo)) => events.push((EventKind::Fenced, fence_cause)),
@@ -145,7 +158,7 @@ impl Group {
     /// Records the events since the last call.
     pub fn record_status_events(&mut self, context: &mut ShardContext) {
         let status = self.replica.get_status();
-        let current = ObservedStatus::new(&status, self.replica.get_log().get_last_index().0 > 0);
+        let current = ObservedStatus::new(&status, &self.replica);
         if self.status_observer.previous == current {
             return;
         }

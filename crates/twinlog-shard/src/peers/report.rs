@@ -107,6 +107,21 @@ pub(crate) struct ReportExtension {
     /// How much later than usual the sender can claim a cut for a writer. Release 0.5 omits this.
     #[prost(uint32, tag = "43")]
     pub claim_lag_ms: u32,
+    /// The sender's monotonic clock, which wraps. This and the next four fields are from version 7, for `SlownessMonitor`.
+    #[prost(fixed32, optional, tag = "110")]
+    pub sent_at_us: Option<u32>,
+    /// The recipient's oldest `sent_at_us` since the sender's last frame, plus the time since its arrival.
+    #[prost(fixed32, optional, tag = "111")]
+    pub echoed_sent_at_us: Option<u32>,
+    /// The duration of a flush that the sender has just ended.
+    #[prost(uint32, optional, tag = "112")]
+    pub recent_flush_us: Option<u32>,
+    /// Set if the sender has enough samples of the recipient.
+    #[prost(bool, optional, tag = "113")]
+    pub finds_recipient_slow: Option<bool>,
+    /// Most peers find the sender slow.
+    #[prost(bool, tag = "114")]
+    pub is_slow: bool,
     /// The sender's next frame on this link follows within this time. Version 5.
     #[prost(uint32, tag = "15")]
     pub next_frame_ms: u32,

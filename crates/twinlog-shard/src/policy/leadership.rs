@@ -44,6 +44,8 @@ pub(crate) struct LeaderRank {
     pub is_intact: bool,
     /// False on a flapping link whose last cut the other rack has won. The next cut then needs no election.
     pub may_win_cut: bool,
+    /// The node's peers do not find it slow. Only a follower can be bypassed.
+    pub is_fast: bool,
     pub role: PlacementRole,
 }
 
@@ -54,6 +56,7 @@ pub(crate) enum TransferReason {
     FullDisk,
     Corruption,
     FlappingLink,
+    Slowness,
     Placement,
 }
 
@@ -72,8 +75,10 @@ pub(crate) enum LeaderChoice {
 }
 
 /// Returns which replica should lead. A move cannot continue under a leader that leaves the group, so the free space of
-/// such a replica counts only with `expects_append`.
+/// such a replica counts only with `expects_append`, and its speed never.
 pub(crate) fn choose_leader(mut local: LeaderRank, mut peer: LeaderRank, expects_append: bool) -> LeaderChoice {
+    local.is_fast &= local.role.is_permanent();
+    peer.is_fast &= peer.role.is_permanent();
     if !local.has_free_space && !peer.has_free_space {
         // The return to the primary is not worth the space of an election.
         (local.role, peer.role) = (local.role.min(PlacementRole::Secondary), peer.role.min(PlacementRole::Secondary));
@@ -92,6 +97,8 @@ pub(crate) fn choose_leader(mut local: LeaderRank, mut peer: LeaderRank, expects
         TransferReason::Corruption
     } else if local.may_win_cut != peer.may_win_cut {
         TransferReason::FlappingLink
+    } else if local.is_fast != peer.is_fast && local.role.is_permanent() {
+        TransferReason::Slowness
     } else {
         TransferReason::Placement
     })
@@ -116,7 +123,7 @@ pub(crate) fn is_transfer_due(config: &ShardConfig, reason: TransferReason, succ
             TransferReason::Shutdown => true,
             // Calls reach only the nodes that the placement lists.
             TransferReason::FullDisk | TransferReason::Corruption => rank.role != PlacementRole::Unlisted,
-            TransferReason::FlappingLink => is_second_node,
+            TransferReason::FlappingLink | TransferReason::Slowness => is_second_node,
             TransferReason::Placement => {
                 is_second_node && healthy_duration >= config.leader_return_delay && !has_fragmented_key_index
             }
@@ -130,11 +137,11 @@ mod tests {
     use super::TransferReason::*;
     use super::*;
 
-    /// `faults` has any of the words "stopping", "full", "corrupt" and "yielding".
+    /// `faults` has any of the words "stopping", "full", "corrupt", "yielding" and "slow".
     fn create_rank((role, faults): (PlacementRole, &str)) -> LeaderRank {
-        let [is_running, has_free_space, is_intact, may_win_cut] =
-            ["stopping", "full", "corrupt", "yielding"].map(|fault| !faults.contains(fault));
-        LeaderRank { is_running, has_free_space, is_intact, may_win_cut, role }
+        let [is_running, has_free_space, is_intact, may_win_cut, is_fast] =
+            ["stopping", "full", "corrupt", "yielding", "slow"].map(|fault| !faults.contains(fault));
+        LeaderRank { is_running, has_free_space, is_intact, may_win_cut, is_fast, role }
     }
 
     #[test]
@@ -143,6 +150,11 @@ mod tests {
             ((Primary, ""), (Secondary, ""), false, Local),
             ((Secondary, ""), (Primary, ""), false, Peer(Placement)),
             ((Secondary, "corrupt"), (Primary, "corrupt"), false, Peer(Placement)),
+            ((Primary, "slow"), (Secondary, ""), false, Peer(Slowness)),
+            ((Secondary, "slow"), (Primary, "slow"), false, Peer(Placement)),
+            ((Primary, "slow"), (Secondary, "yielding"), false, Local),
+            ((Primary, "slow"), (Leaving, ""), false, Local),
+            ((Leaving, ""), (Secondary, "slow"), false, Peer(Placement)),
             ((Primary, "yielding"), (Secondary, ""), false, Peer(FlappingLink)),
             ((Primary, "yielding"), (Secondary, "corrupt"), false, Local),
             ((Primary, "corrupt"), (Secondary, ""), false, Peer(Corruption)),
@@ -166,11 +178,12 @@ mod tests {
     #[test]
     fn both_replicas_choose_the_same_leader() {
         let create_ranks = |role| {
-            (0..16).map(move |bits| LeaderRank {
+            (0..32).map(move |bits| LeaderRank {
                 is_running: bits & 1 > 0,
                 has_free_space: bits & 2 > 0,
                 is_intact: bits & 4 > 0,
                 may_win_cut: bits & 8 > 0,
+                is_fast: bits & 16 > 0,
                 role,
             })
         };

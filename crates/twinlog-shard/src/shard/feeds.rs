@@ -244,7 +244,7 @@ impl Watch {
         let (now, is_unchanged) = (context.now.monotonic, matches!(result, WatchResult::Unchanged));
         let is_blocked = !can_serve_calls || group.is_cut_off(context);
         self.blocked_since = (is_unchanged && is_blocked).then(|| self.blocked_since.unwrap_or(now));
-        self.solo_since = (is_unchanged && group.is_solo()).then(|| self.solo_since.unwrap_or(now));
+        self.solo_since = (is_unchanged && group.has_lost_peer()).then(|| self.solo_since.unwrap_or(now));
         let has_timed_out = self.blocked_since.is_some_and(|time| now >= time + BLOCKED_LEADER_TIMEOUT)
             || self.solo_since.is_some_and(|time| now >= time + SOLO_LEADER_TIMEOUT);
         if has_timed_out { WatchResult::Lost } else { result }

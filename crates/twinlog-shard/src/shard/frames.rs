@@ -56,6 +56,7 @@ impl Shard {
             }));
             batch.drain(..).for_each(|item| self.handle_item(sender, item));
         }
+        self.record_slowness_report(node_id, &report.extension);
         let context = &mut self.context;
         if report.metadata_version > context.metadata.version
             && context.peers.get_report(node_id).is_some_and(|last| report.metadata_version > last.metadata_version)

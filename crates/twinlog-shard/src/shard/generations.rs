@@ -18,6 +18,8 @@ pub(crate) struct GenerationCheck {
     next_refresh_at: MonotonicTime,
     /// Whether a leader committed alone at the last comparison.
     pub has_solo_leader: bool,
+    /// Whether one of those had a peer that cannot take over by itself.
+    pub has_lost_peer: bool,
     has_opened_group: bool,
 }
 
@@ -55,7 +57,7 @@ impl Shard {
         // A full disk can keep the node from adopting the metadata that would show a later generation.
         let may_miss_metadata = context.storage.get_pressure().is_disk_full && now >= check.next_refresh_at;
         let unsaved_generations = &self.maintenance.metadata_poll.unsaved_generations;
-        check.has_opened_group = false;
+        (check.has_opened_group, check.has_lost_peer) = (false, false);
         self.groups.for_each_group(|group| {
             let Some(commit_mode) = group.replica.get_commit_mode() else { return };
             // A restore opens group 0 last.
@@ -63,6 +65,7 @@ impl Shard {
                 && group.id.0 == 0
                 && is_restored_and_repaired(context.get_log(group.id).get_state());
             has_solo_leader |= commit_mode == CommitMode::Solo;
+            check.has_lost_peer |= group.has_lost_peer();
             let (generation, recorded) =
                 (group.replica.get_generation().0, context.metadata.get_generation(group.id.0));
             if let Some(&unsaved) = unsaved_generations.get(&group.id.0).filter(|unsaved| **unsaved > generation) {

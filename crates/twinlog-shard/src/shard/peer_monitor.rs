@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinlog_consensus::{NodeId, ProcessId};
+use twinlog_core::ClusterVersion;
 
 use super::Shard;
 use crate::context::ShardContext;
@@ -54,6 +55,7 @@ impl Shard {
         let was_suspected = context.step_failure_monitor(|monitor, io| monitor.handle_new_link(io, node_id));
         context.counters.false_peer_suspicions += u64::from(was_running && was_suspected);
         context.clock.handle_link_established(node_id);
+        context.slowness.add_link(node_id, context.metadata.spans_racks(&[context.get_node_id().0, node_id.0]));
         tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
         self.report_damage_on_new_link(node_id, !was_running);
         self.notify_groups_of_peer(node_id, true);
@@ -67,6 +69,7 @@ impl Shard {
             })
         });
         if let Some(node_id) = node_id {
+            self.context.slowness.remove_link(node_id);
             self.notify_groups_of_peer(node_id, true);
         }
     }
@@ -115,7 +118,7 @@ impl Shard {
         context.failure_monitor.record_flush_duration(context.now.monotonic, &context.config, flush_duration);
         let is_full_check = context.step_failure_monitor(FailureMonitor::poll_full_check);
         self.update_full_disks();
-        let has_solo_leader = self.generation_check.has_solo_leader;
+        let has_solo_leader = self.generation_check.has_lost_peer;
         let changes = self
             .context
             .step_failure_monitor(|monitor, io| monitor.update_suspicions(io, is_full_check, has_solo_leader));
@@ -173,6 +176,7 @@ impl Shard {
         for link_id in context.peers.check_links(context.now.monotonic, &context.config, has_slow_flush) {
             self.close_link(link_id);
         }
+        self.update_own_slowness();
     }
 
     /// Returns the part of the reports that is the same for all peers.
@@ -191,7 +195,7 @@ impl Shard {
         report.extension.max_producer_bytes = producer_limits.max_producer_bytes;
         report.extension.follower_outbox_percent = context.channels.get_follower_outbox_percent();
         report.extension.is_wal_corrupt = context.storage.is_wal_corrupt();
-        report.extension.has_solo_leader = self.generation_check.has_solo_leader;
+        report.extension.has_solo_leader = self.generation_check.has_lost_peer;
         let usage = context.storage.get_tail_usage();
         let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
         report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
@@ -220,7 +224,12 @@ impl Shard {
             own_health: context.failure_monitor.get_own_health(),
             outputs: &mut context.outputs,
         };
+        let samples_latency = format_version >= ClusterVersion::V7 && context.config.bypass_slow_nodes;
+        let recent_flush = context.stages.find_recent_flush(now.monotonic);
         context.peers.output_frames(io, report, |node_id, report| {
+            if samples_latency {
+                context.slowness.fill_report(now.monotonic, node_id, recent_flush, &mut report.extension);
+            }
             report.extension.estimate_offset_ms = context.clock.get_estimate_offset_ms(now);
             context.clock.fill_report(now, node_id, report);
         });

@@ -1,10 +1,11 @@
-//! Reconciles the unconverged groups at each tick, and the groups of a peer whose link or suspicion has changed.
+//! Reconciles the unconverged groups at each tick, and the groups of a peer whose link, suspicion or slowness has changed.
 
 use std::cmp::Reverse;
 
 use twinlog_consensus::{BlockedReason, NodeId};
 
 use super::Shard;
+use crate::peers::report::ReportExtension;
 use crate::policy::catch_up::get_resynchronization_delay;
 
 /// Resynchronizing more groups at once delays the heartbeats of both nodes, which causes the next suspicion.
@@ -78,5 +79,35 @@ impl Shard {
             };
             context.scheduler.delay_resynchronization(context.now.monotonic + delay, group_id);
         }
+    }
+
+    pub(super) fn record_slowness_report(&mut self, node_id: NodeId, report: &ReportExtension) {
+        let context = &mut self.context;
+        if context.slowness.record_report(context.now.monotonic, node_id, report) {
+            context.tails.require_other_rack(&mut context.peers);
+            // The node can also be a holder.
+            self.groups.for_each_group(|group| {
+                let replicas = [group.replica.get_peer(), group.replica.get_holder().map(|holder| holder.replica_id)];
+                if replicas.into_iter().flatten().any(|replica_id| replica_id.node_id == node_id) {
+                    group.request_reconcile(context);
+                }
+            });
+        }
+    }
+
+    pub(super) fn update_own_slowness(&mut self) {
+        let context = &mut self.context;
+        let is_healthy = |node_id| context.peers.get_healthy_link(node_id).is_some();
+        if !context.slowness.handle_tick(context.now.monotonic, context.stages.is_node_busy(), is_healthy) {
+            return;
+        }
+        if context.slowness.is_own_node_slow() {
+            context.counters.slow_episodes += 1;
+            tracing::warn!("most peers find this node slow, so it hands over its leaderships, and commits bypass it");
+        } else {
+            tracing::info!("this node is no longer slow");
+        }
+        self.groups.for_each_group(|group| group.request_reconcile(context));
+        self.report_to_peers();
     }
 }

@@ -92,6 +92,7 @@ impl Shard {
 
             peers,
             failure_monitor: FailureMonitor::new(now.monotonic),
+            slowness: Default::default(),
             credit_order: Default::default(),
             entry_buffer: Vec::new(),
             calls: Default::default(),

@@ -33,6 +33,8 @@ impl Shard {
             ("record_counter", writer.get_confirmed_counter()),
             ("inactive", writer.get_inactive_reason().is_some().into()),
             ("store_lost", writer.get_store_loss().is_some().into()),
+            ("slow", context.slowness.is_own_node_slow().into()),
+            ("slow_peers", context.slowness.count_slow_peers() as u64),
             ("held_tails", self.get_holder().iterate_tails().len() as u64),
             ("held_tail_bytes", tail_usage.stored_bytes),
             ("held_tail_memory_bytes", tail_usage.memory_bytes),
@@ -56,6 +58,7 @@ impl Shard {
         let mut status = api::NodeStatus {
             replicas,
             held_tail_groups,
+            bypassed: context.slowness.is_own_node_slow(),
             retained_tails: self.context.tails.list_retained_tails(),
             doubtful_tail_groups: self.context.tails.list_doubtful_groups(),
             peers: peers.collect(),

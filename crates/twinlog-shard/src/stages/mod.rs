@@ -21,6 +21,11 @@ const PEER_LATENCY_LIFETIME: Duration = Duration::from_secs(10);
 /// see the last samples of a burst, and evacuate an idle peer.
 const MAX_REPORTED_LATENCY_AGE: Duration = Duration::from_secs(3);
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
+/// From these rates on, calls can queue for the CPU or the disk of a healthy node.
+const BUSY_OPERATIONS_PER_SECOND: u64 = 20_000;
+const BUSY_WRITTEN_BYTES_PER_SECOND: u64 = 32 << 20;
+/// Frames report a flush for this long after its end. An idle node would otherwise repeat one slow flush.
+const MAX_REPORTED_FLUSH_AGE: Duration = Duration::from_millis(50);
 
 /// The times at which one write has passed its stages.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +68,7 @@ pub(crate) struct StageMonitor {
     probe_waits: LatencyHistogram,
     key_lookups: LatencyHistogram,
     last_flush: Duration,
+    last_flush_ended_at: MonotonicTime,
     flush_latency: SustainedLatency,
     samplers: BTreeMap<NodeId, ReplicationSampler>,
     slow_writes: Option<SlowWrites>,
@@ -73,9 +79,20 @@ pub(crate) struct StageMonitor {
 
 impl StageMonitor {
     pub fn record_flush(&mut self, now: MonotonicTime, duration: Duration) {
-        self.last_flush = duration;
+        (self.last_flush, self.last_flush_ended_at) = (duration, now);
         self.flushes.record_sample(duration);
         self.flush_latency.record_sample(now, duration);
+    }
+
+    /// Returns the duration of the last flush, if that has just ended.
+    pub fn find_recent_flush(&self, now: MonotonicTime) -> Option<Duration> {
+        (now < self.last_flush_ended_at + MAX_REPORTED_FLUSH_AGE).then_some(self.last_flush)
+    }
+
+    /// Returns whether the node's own load can explain its latencies.
+    pub fn is_node_busy(&self) -> bool {
+        self.load.operations_per_second >= BUSY_OPERATIONS_PER_SECOND
+            || self.load.written_bytes_per_second > BUSY_WRITTEN_BYTES_PER_SECOND
     }
 
     /// Records the time from a call's arrival to the end of its lookup on the disk.

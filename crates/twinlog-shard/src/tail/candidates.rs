@@ -15,6 +15,7 @@ use twinlog_storage::WriteSequence;
 use crate::config::ShardConfig;
 use crate::interface::LinkId;
 use crate::peers::PeerTable;
+use crate::slowness::SlownessMonitor;
 
 /// The most former candidates of each rack to which the node keeps a connection, so that it can move its tails away from them.
 const MAX_RETIRED_COUNT: usize = 2;
@@ -61,8 +62,10 @@ struct Candidate {
     last_link_id: Option<LinkId>,
     /// The node drains, or an added node precedes it.
     is_retired: bool,
-    /// The node is in the other rack, so it holds only the tails of groups with transfers (T10).
+    /// The node is in the other rack, so it holds only the tails of groups with transfers (T10) or a slow peer (B1).
     is_remote: bool,
+    /// The node's peers find it slow, so it is the last choice in its rack.
+    is_slow: bool,
 }
 
 impl Candidate {
@@ -76,6 +79,7 @@ impl Candidate {
             last_link_id: None,
             is_retired: false,
             is_remote,
+            is_slow: false,
         }
     }
 
@@ -111,7 +115,7 @@ pub(crate) struct HolderCandidates {
     chosen_holder: Option<ProcessId>,
     /// The eligible candidates of the other rack.
     remote_holders: SmallVec<[ProcessId; 3]>,
-    /// Set once the node has had a replica with transfers.
+    /// Set once the node has had a replica with transfers, or a slow peer.
     needs_other_rack: bool,
     has_changed: bool,
     /// The suspected holders whose seal a replica awaits.
@@ -200,7 +204,7 @@ impl HolderCandidates {
     pub(super) fn update_choice(
         &mut self,
         now: MonotonicTime,
-        peers: &PeerTable,
+        (peers, slowness): (&PeerTable, &SlownessMonitor),
         durable_sequence: WriteSequence,
         is_witness_available: bool,
         witness_round_trip: Duration,
@@ -211,10 +215,11 @@ impl HolderCandidates {
         }
         let timeout = ACKNOWLEDGEMENT_TIMEOUT.with_failure_count(self.timeout_count.saturating_add(1)).get_delay()
             + witness_round_trip * ROUND_TRIPS_PER_TIMEOUT;
-        let mut remote_holders = SmallVec::new();
+        let mut remote_holders = SmallVec::<[ProcessId; 3]>::new();
         for candidate in self.candidates.iter_mut().filter(|candidate| self.needs_other_rack || !candidate.is_remote) {
             let link = candidate.find_link(now, peers, durable_sequence, timeout);
             self.has_changed |= mem::replace(&mut candidate.link, link) != link;
+            candidate.is_slow = slowness.is_peer_slow(candidate.node_id);
             // Credits wait while a remote node is excluded, so only a failure on its current connection counts.
             if link.is_some_and(|link| candidate.last_link_id.replace(link.link_id) != Some(link.link_id))
                 && candidate.is_remote
@@ -226,6 +231,7 @@ impl HolderCandidates {
             let process = candidate.find_eligible_process(now).filter(|_| candidate.is_remote && is_witness_available);
             remote_holders.extend(process.filter(|_| is_answering()));
         }
+        remote_holders.sort_by_key(|holder| slowness.is_peer_slow(holder.replica_id.node_id));
         self.has_changed |= mem::replace(&mut self.remote_holders, remote_holders) != self.remote_holders;
         let holder = self.find_eligible_holder(now).filter(|_| is_witness_available);
         self.has_changed |= mem::replace(&mut self.chosen_holder, holder) != holder;
@@ -298,10 +304,10 @@ impl HolderCandidates {
     }
 
     fn find_eligible_holder(&self, now: MonotonicTime) -> Option<ProcessId> {
-        self.candidates
-            .iter()
-            .filter(|candidate| !candidate.is_remote)
-            .find_map(|candidate| candidate.find_eligible_process(now))
+        let candidates = self.candidates.iter().filter(|candidate| !candidate.is_remote);
+        let eligible =
+            candidates.filter_map(|candidate| Some((candidate.is_slow, candidate.find_eligible_process(now)?)));
+        eligible.min_by_key(|(is_slow, _)| *is_slow).map(|(_, process)| process)
     }
 
     fn find_candidate(&mut self, node_id: NodeId) -> Option<&mut Candidate> {

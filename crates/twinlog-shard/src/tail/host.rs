@@ -17,6 +17,7 @@ use super::link_changes::LinkChangeMonitor;
 use crate::config::ShardConfig;
 use crate::peers::PeerTable;
 use crate::peers::frame::Item;
+use crate::slowness::SlownessMonitor;
 use crate::witness::{RegisterCaller, WitnessDriver};
 
 /// The environment of one call on a [`TailHost`].
@@ -26,6 +27,7 @@ pub(crate) struct TailIo<'a> {
     pub metadata: &'a ClusterMetadata,
     pub storage: &'a mut Storage,
     pub peers: &'a mut PeerTable,
+    pub slowness: &'a SlownessMonitor,
     pub witness: &'a mut WitnessDriver,
 }
 
@@ -238,7 +240,8 @@ impl TailHost {
         let is_witness_available =
             guard.get_store_loss().is_none() && io.witness.get_rollback_driver().count_unanswered_calls() <= 1;
         let (durable_sequence, round_trip) = (io.storage.get_durable_sequence(), guard.get_slow_round_trip());
-        self.candidates.update_choice(io.now, io.peers, durable_sequence, is_witness_available, round_trip, io.config)
+        let peers = (&*io.peers, io.slowness);
+        self.candidates.update_choice(io.now, peers, durable_sequence, is_witness_available, round_trip, io.config)
     }
 
     /// Returns whether [`Self::scan_links`] is due, and schedules the next.

@@ -67,6 +67,6 @@ impl Group {
         matches!(
             self.get_takeover_stage(context, self.replica.get_peer()),
             TakeoverStage::Yielding | TakeoverStage::Checking { .. }
-        ) && !self.is_solo()
+        ) && !self.has_lost_peer()
     }
 }

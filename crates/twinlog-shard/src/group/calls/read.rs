@@ -24,7 +24,7 @@ impl Group {
     }
 
     pub(super) fn start_leadership_proof(&mut self, context: &mut ShardContext, caller: Caller) -> ReadRound {
-        if self.is_solo() {
+        if self.is_solo() && !self.relies_on_echoes(context) {
             context.witness.get_waits_mut().require_round(self.id, caller.record_round);
         }
         self.replica.start_read().expect("only a leader serves calls")
@@ -33,7 +33,10 @@ impl Group {
     /// Returns whether the leader was current after the call of `caller` arrived, and otherwise requests that proof.
     pub(super) fn check_leadership_proof(&self, context: &mut ShardContext, caller: &Caller, round: ReadRound) -> bool {
         self.replica.get_read_status(round) == ReadStatus::Confirmed
-            && (!self.is_solo() || context.witness.get_waits_mut().require_round(self.id, caller.record_round))
+            && (!self.is_solo()
+                || self.replica.is_read_echoed(round)
+                || (!self.relies_on_echoes(context)
+                    && context.witness.get_waits_mut().require_round(self.id, caller.record_round)))
     }
 
     /// Serves the reads that have their proof, and the long polls whose record has committed.

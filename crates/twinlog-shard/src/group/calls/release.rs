@@ -24,7 +24,8 @@ pub(super) enum ReplyBasis {
 }
 
 impl Group {
-    /// Returns whether a new entry has two copies at its commit, or after a register write that the store is answering.
+    /// Returns whether a new entry has two copies at its commit, after a bypassed peer's flush, or after a register write that
+    /// the store is answering.
     pub(in crate::group) fn expects_two_copies(&self, context: &ShardContext) -> bool {
         match self.replica.get_two_copy_status() {
             _ if self.get_replication_state(context).is_wal_corrupt => false,
@@ -35,7 +36,7 @@ impl Group {
                 context.witness.get_registers().is_store_answering(context.now.monotonic, timeout)
                     && self.replica.get_status().register_error.is_none()
             }
-            TwoCopyStatus::Unavailable => false,
+            TwoCopyStatus::Unavailable => self.replica.is_bypassing_peer(),
         }
     }
 

@@ -95,7 +95,8 @@ impl Group {
             self.check_no_decline(context)?;
         }
         let action = decide_restore_step(self.get_leader_state(), request)?;
-        if action != RestoreAction::Nothing && self.replica.get_commit_mode() != Some(CommitMode::Paired) {
+        let has_peer = self.replica.get_commit_mode() == Some(CommitMode::Paired) || self.replica.is_bypassing_peer();
+        if action != RestoreAction::Nothing && !has_peer {
             let message = format!("group {} has one copy, and a restore needs both", self.id);
             return Err(api::Error::not_applied(ErrorCode::InsufficientCopies, message));
         }

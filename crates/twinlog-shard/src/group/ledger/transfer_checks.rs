@@ -17,7 +17,7 @@ impl Group {
     ) -> Result<(), api::Error> {
         let (Some(ledger), Some(leader)) = (&self.ledger, &self.leader_state) else { return Ok(()) };
         let peer_percent =
-            if self.is_solo() { 0 } else { self.get_peer_report(context).extension.follower_outbox_percent };
+            if self.has_lost_peer() { 0 } else { self.get_peer_report(context).extension.follower_outbox_percent };
         let limits = OutboxLimits {
             max_credits_per_channel: context.config.max_credits_per_channel,
             max_node_bytes: NodeChannels::get_max_outbox_bytes(&context.storage),

@@ -33,8 +33,9 @@ impl Group {
 
     /// Starts a solo subterm if the peer has failed, or would delay commits while it catches up (R1, R3).
     pub(super) fn fence_failed_peer(&mut self, context: &mut ShardContext) {
-        let lacks_space = self.full_peer_fence.take_request();
-        if !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
+        let (is_space_requested, is_bypassing) =
+            (self.full_peer_fence.take_request(), self.replica.is_bypassing_peer());
+        if !is_bypassing && !matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Moving)) {
             return;
         }
         let takeover_stage = self.get_takeover_stage(context, self.replica.get_peer());
@@ -43,11 +44,16 @@ impl Group {
         }
         let peer = self.replica.get_peer().map(|peer| FollowerState {
             failure: context.peers.get_failure(peer),
-            lacks_space,
+            lacks_space: is_space_requested || (is_bypassing && context.peers.is_disk_full(peer)),
             is_far_behind: self.is_far_behind(context, peer),
         });
-        let input =
-            FenceInput { lifecycle: context.lifecycle, calls: self.summarize_waiting_calls(), takeover_stage, peer };
+        // A slow peer is often silent for a moment. Its bypass has the timeouts of an idle group while no commit waits for it.
+        let calls = if self.commits_without_bypassed_peer(context) {
+            WaitingCalls::default()
+        } else {
+            self.summarize_waiting_calls()
+        };
+        let input = FenceInput { lifecycle: context.lifecycle, calls, takeover_stage, peer };
         if let Some(cause) = find_fence_cause(&context.config, input) {
             self.status_observer.set_fence_cause(cause.get_description());
             self.full_peer_fence.record_start(context);

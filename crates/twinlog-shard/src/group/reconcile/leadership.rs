@@ -148,6 +148,7 @@ impl Group {
                 &context.peers,
                 peer,
             ),
+            is_fast: !context.slowness.is_own_node_slow(),
             role: PlacementRole::new(placement, context.get_node_id()),
         };
         choose_leader(local_rank, self.get_peer_rank(context, placement, peer), expects_append)
@@ -178,6 +179,7 @@ impl Group {
             has_free_space: !context.peers.is_disk_full(peer),
             is_intact: self.get_peer_health(context, Evidence::Reported) == ReplicaHealth::Intact,
             may_win_cut: true,
+            is_fast: !context.slowness.is_peer_slow(peer.node_id),
             role: PlacementRole::new(placement, peer.node_id),
         }
     }

@@ -3,6 +3,7 @@
 //! They follow from the current state and not from events, so a group that has not converged is reconciled again at the
 //! next tick.
 
+mod bypass;
 mod failover;
 pub(crate) mod full_disk;
 mod leadership;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use twinlog_consensus::{CommitMode, GroupState, LogIndex, MonotonicTime, NodeId, Replica, ReplicaId, Role, Status};
 use twinlog_proto::v1::{GroupPlacement, NodeState};
 
+use self::bypass::BypassTimers;
 use self::leadership::TransferTimers;
 use self::pairing::{MoveTimers, find_second_node};
 use self::rejoin_check::RejoinCheck;
@@ -50,6 +52,7 @@ pub(crate) struct ReconcileState {
     unrecorded_rejoin_since: Option<MonotonicTime>,
     pub removal_check: RemovalCheck,
     move_timers: MoveTimers,
+    bypass_timers: BypassTimers,
 }
 
 impl ReconcileState {
@@ -172,7 +175,7 @@ impl Group {
 
     /// Returns whether the group is paired as its placement says, or can only wait for its peer to catch up.
     fn reconcile_leader(&mut self, context: &mut ShardContext, status: &Status, placement: GroupPlacement) -> bool {
-        if status.group_state == GroupState::Paired {
+        if status.group_state == GroupState::Paired || self.is_bypassed_peer_following(context) {
             self.reconcile.single_copy_since = None;
         } else {
             self.reconcile.single_copy_since.get_or_insert(context.now.monotonic);
@@ -194,7 +197,8 @@ impl Group {
         if peer.is_some_and(|peer| self.is_replacing_failed_peer(context, peer, target_node_id)) {
             self.step_replica(context, Replica::presume_peer_lost);
         }
-        for follower in [learner, peer.filter(|_| is_peer_healthy)].into_iter().flatten() {
+        let is_peer_bypassed = peer.is_some_and(|peer| self.reconcile_bypass(context, status, placement, peer));
+        for follower in [learner, peer.filter(|_| is_peer_healthy && !is_peer_bypassed)].into_iter().flatten() {
             if self.pair_if_caught_up(context, follower) {
                 break;
             }
@@ -204,12 +208,13 @@ impl Group {
         let is_leader_placed = self.reconcile_leadership(context, status, placement);
         // Only replication can bring a fenced peer closer to a rejoin. Thousands of groups wait so after a cut, and
         // reconciling each of them at every write and tick would delay the commits.
-        let awaits_catch_up = self.replica.get_commit_mode() == Some(CommitMode::Solo)
+        let awaits_catch_up = self.has_lost_peer()
             && is_peer_placed
             && self.replica.get_learner().or(learner).is_none()
             && peer.is_some_and(|peer| !self.is_stream_live(peer))
             && !context.peers.has_full_disk();
+        let is_peer_fit = is_peer_healthy && !peer.is_some_and(|peer| context.slowness.is_peer_slow(peer.node_id));
         awaits_catch_up
-            || (status.group_state == GroupState::Paired && is_peer_healthy && is_peer_placed && is_leader_placed)
+            || (status.group_state == GroupState::Paired && is_peer_fit && is_peer_placed && is_leader_placed)
     }
 }

@@ -49,9 +49,10 @@ impl Group {
         let now = context.now.monotonic;
         let is_write_overdue =
             self.commit_monitor.waiting_for_store.is_some_and(|(_, since)| now >= since + MAX_STALL_DURATION);
-        (is_write_overdue || (self.is_solo() && context.witness.are_solo_reads_overdue(now, MAX_STALL_DURATION))).then(
-            || format!("the leader needs the witness store, which has confirmed nothing for {MAX_STALL_DURATION:?}"),
-        )
+        (is_write_overdue || (self.has_lost_peer() && context.witness.are_solo_reads_overdue(now, MAX_STALL_DURATION)))
+            .then(|| {
+                format!("the leader needs the witness store, which has confirmed nothing for {MAX_STALL_DURATION:?}")
+            })
     }
 
     /// Returns why a leader that should be able to commit has been unable to for [`MAX_STALL_DURATION`].

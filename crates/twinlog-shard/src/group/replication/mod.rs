@@ -236,7 +236,7 @@ impl Group {
             }
         }
         let is_paired = || {
-            self.replica.get_commit_mode() == Some(CommitMode::Paired)
+            (self.replica.get_commit_mode() == Some(CommitMode::Paired) || self.replica.is_bypassing_peer())
                 && self.replica.get_peer() == Some(follower)
                 && !self.must_hold(context, follower)
         };
@@ -348,7 +348,9 @@ impl Group {
     }
 
     fn send_append(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: Entries) {
-        if let Some(entry) = entries.last().filter(|entry| entry.index > self.replica.get_commit_index()) {
+        let is_timed =
+            |entry: &&Entry| entry.index > self.replica.get_commit_index() || self.replica.is_bypassing_peer();
+        if let Some(entry) = entries.last().filter(is_timed) {
             context.stages.record_sent_entries(context.now.monotonic, follower.node_id, self.id, entry.index);
         }
         match self.replica.build_append(follower, entries) {

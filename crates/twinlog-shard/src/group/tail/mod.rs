@@ -80,7 +80,12 @@ impl Group {
     pub(super) fn maintain_holder(&mut self, context: &mut ShardContext) {
         self.request_tail_deletions(context);
         let replacement = self.tail.replacement.take();
-        if self.needs_other_holder(context) {
+        let is_bypassing = self.replica.is_bypassing_peer();
+        if is_bypassing && !self.has_holder_failed(context) {
+            // The peer's flushes make any backfill or prefill needless.
+        } else if is_bypassing && self.may_have_lost_other_rack(context) {
+            self.request_reconcile_at_tick(context);
+        } else if self.needs_other_holder(context) {
             let (round, requested_at) = (context.witness.get_waits().get_next_round(), context.now.monotonic);
             let create_replacement = || Box::new(Replacement { round, requested_at, confirmed_at: None });
             self.replace_holder(context, replacement.unwrap_or_else(create_replacement));
@@ -184,20 +189,30 @@ impl Group {
         true
     }
 
-    fn needs_other_holder(&self, context: &ShardContext) -> bool {
+    /// Returns whether a tail epoch can commit nothing until the leader has replaced its holder.
+    pub(super) fn has_holder_failed(&self, context: &ShardContext) -> bool {
+        let progress = self.replica.get_holder_progress();
+        progress.is_some_and(|tail| tail.is_rejected || !context.tails.get_candidates().is_usable(tail.holder))
+    }
+
+    /// Returns whether `holder` stops or drains, or is slow while a fast node of its rack can get the tail.
+    fn should_leave_holder(&self, context: &ShardContext, holder: ProcessId) -> bool {
         let candidates = context.tails.get_candidates();
+        let is_slow = |holder: ProcessId| context.slowness.is_peer_slow(holder.replica_id.node_id);
+        let is_better = |other| !is_slow(other) && candidates.is_remote(other) == candidates.is_remote(holder);
+        candidates.is_leaving(holder) || (is_slow(holder) && self.choose_holder(context).is_some_and(is_better))
+    }
+
+    fn needs_other_holder(&self, context: &ShardContext) -> bool {
         match self.replica.get_holder_progress() {
             Some(progress) => {
                 // A holder that drains or is displaced keeps running, so it stays unless leaving it costs nothing.
-                let leaves_at_once = candidates.is_leaving(progress.holder)
+                let leaves_at_once = self.should_leave_holder(context, progress.holder)
                     && self.find_next_holder(context).is_none()
                     && (context.peers.is_stopping(progress.holder.replica_id.node_id)
                         || (!self.relies_on_tail(context) && self.has_register(context)));
                 context.lifecycle.is_serving()
-                    && (leaves_at_once
-                        || progress.is_rejected
-                        || progress.is_delayed
-                        || !candidates.is_usable(progress.holder))
+                    && (leaves_at_once || progress.is_delayed || self.has_holder_failed(context))
             }
             None => {
                 self.is_solo()
@@ -221,7 +236,7 @@ impl Group {
     }
 
     /// A leader that has fenced in a lost store has no register, so it could not fence again (R13).
-    fn has_register(&self, context: &ShardContext) -> bool {
+    pub(super) fn has_register(&self, context: &ShardContext) -> bool {
         self.replica.get_log().get_last_epoch_start().is_some_and(|start| start.store_id.0 == context.metadata.store_id)
             && self.replica.get_status().register_error.is_none()
     }
@@ -264,6 +279,10 @@ impl Group {
             context.tails.record_holder_failure(context.now.monotonic, holder);
         }
         context.counters.holder_changes += 1;
-        self.step_replica(context, Replica::replace_holder);
+        if self.replica.is_bypassing_peer() {
+            self.replace_bypass_holder(context);
+        } else {
+            self.step_replica(context, Replica::replace_holder);
+        }
     }
 }

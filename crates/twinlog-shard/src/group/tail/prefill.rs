@@ -1,4 +1,4 @@
-//! Moves a tail away from a holder that stops or drains (T6), or to the other rack (T10). The next holder gets the committed entries before the
+//! Moves a tail away from a holder that stops, drains or is slow (T6), or to the other rack (T10). The next holder gets the committed entries before the
 //! fence names it, so they stay protected. A holder that returns gets those that it has missed in the same way.
 
 use twinlog_consensus::{CommitMode, Entry, Epoch, LogIndex, ProcessId, Replica};
@@ -46,7 +46,8 @@ impl Group {
         let is_remote_move_due = self.is_remote_move_due(context);
         self.replica
             .get_holder()
-            .filter(|holder| context.tails.get_candidates().is_leaving(*holder) || is_remote_move_due)?;
+            .filter(|_| !self.replica.is_bypassing_peer())
+            .filter(|holder| self.should_leave_holder(context, *holder) || is_remote_move_due)?;
         // Credits wait for the other rack, also while the present tail is incomplete. A learner gets the same entries,
         // but in a rebuild only after the whole log.
         let is_learner_sufficient = self.replica.get_learner().is_some() && !self.is_rebuilding();

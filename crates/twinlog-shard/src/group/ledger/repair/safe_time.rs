@@ -2,11 +2,11 @@
 
 use std::task::Poll;
 
-use twinlog_consensus::{Entry, LogIndex, ReadRound, ReadStatus};
+use twinlog_consensus::{Entry, LogIndex, ReadStatus};
 use twinlog_state_machine::{Command, RecordPage, get_command_bytes};
 use twinlog_storage::{Lookup, ReadId, ReadLimits, StorageError};
 
-use crate::channels::ExposedRecord;
+use crate::channels::{ExposedRecord, PendingProbe};
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -30,15 +30,18 @@ fn find_safe_bound(entries: &[Entry], previous_index: LogIndex) -> u64 {
 
 impl Group {
     /// Returns a logical time before which both racks have the committed records, or `u64::MAX` if they have all. Returns `None`
-    /// unless this replica leads, no repair is due, and the group is paired, is in a rebuild, or has a peer that lacks the
-    /// space to catch up.
+    /// unless this replica leads, no repair is due, and the group is paired, is in a rebuild, or has a peer that is
+    /// bypassed or lacks the space to catch up.
     pub(super) fn find_safe_time(&self, context: &ShardContext) -> Option<u64> {
         let state = &self.leader_state.as_ref()?.state;
         let is_unchecked = self.find_recovery_mark(context).is_some_and(|mark| !mark.checked);
         if is_unchecked || self.is_locked_for_restore() {
             return None;
         }
-        if self.get_log_safety(context).allows_partner_trims(self.replica.get_commit_index()) {
+        // Under load a bypassed peer always lacks the last entries, so `poll_probe` waits for those that matter.
+        let is_following = self.is_bypassed_peer_following(context);
+        let index = if is_following { self.replica.get_two_copy_index() } else { self.replica.get_commit_index() };
+        if self.get_log_safety(context).allows_partner_trims(index) {
             return Some(u64::MAX);
         }
         if self.is_pair_in_one_rack(context) {
@@ -138,17 +141,20 @@ impl Group {
     }
 
     /// Starts the proof of leadership for the probe of a sweep, unless the group cannot pass it now.
-    pub fn start_probe(&mut self, context: &mut ShardContext) -> Option<ReadRound> {
+    pub fn start_probe(&mut self, context: &mut ShardContext) -> Option<PendingProbe> {
         self.find_safe_time(context)?;
         let round = self.replica.start_read().ok()?;
         self.mark_ready(context);
-        Some(round)
+        Some(PendingProbe { round, commit_index: self.replica.get_commit_index() })
     }
 
-    /// Returns the safe time once the group passes the probe of `round`, or `None` once it fails.
-    pub fn poll_probe(&self, context: &ShardContext, round: ReadRound) -> Poll<Option<u64>> {
-        match (self.replica.get_read_status(round), self.find_safe_time(context)) {
+    /// Returns the safe time once the group passes `probe`, or `None` once it fails.
+    pub fn poll_probe(&self, context: &ShardContext, probe: PendingProbe) -> Poll<Option<u64>> {
+        let awaits_peer = self.is_bypassed_peer_following(context)
+            && (self.replica.get_two_copy_index() < probe.commit_index || !self.replica.is_read_echoed(probe.round));
+        match (self.replica.get_read_status(probe.round), self.find_safe_time(context)) {
             (ReadStatus::Pending, Some(_)) => Poll::Pending,
+            (ReadStatus::Confirmed, Some(_)) if awaits_peer => Poll::Pending,
             (status, safe_time) => Poll::Ready(safe_time.filter(|_| status == ReadStatus::Confirmed)),
         }
     }
