@@ -7,16 +7,16 @@ use std::collections::VecDeque;
 
 const CACHE_LINE_BYTES: usize = 64;
 const PAGE_BYTES: usize = 4096;
-/// The most bytes that one hint loads.
+/// The most bytes that one hint loads of a value whose size can depend on a client's input.
 const MAX_PREFETCH_BYTES: usize = 1280;
 
 /// Starts to load up to `MAX_PREFETCH_BYTES` of `value`, without following its pointers.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value).min(MAX_PREFETCH_BYTES));
 }
 
-/// Starts to load the memory of a `T` at `address`, which need not be valid.
+/// Starts to load all the memory of a `T` at `address`, which need not be valid.
 #[inline]
 pub fn prefetch_address<T>(address: *const T) {
     prefetch_bytes(address.cast(), size_of::<T>());
@@ -35,7 +35,7 @@ fn prefetch_bytes(start: *const u8, byte_count: usize) {
         return;
     }
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + byte_count.min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..misalignment + byte_count).step_by(CACHE_LINE_BYTES) {
         branches::prefetch_read_data::<u8, 0>(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }

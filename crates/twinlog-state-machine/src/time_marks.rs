@@ -7,7 +7,7 @@
 //! A step of the group time is no age, nor is a downtime that can hide one. Each moves the earlier marks, and the timestamps after them.
 
 use twinlog_consensus::LogIndex;
-use twinlog_core::{DecodeError, Decoder, put_signed_varint, put_varint};
+use twinlog_core::{DecodeError, Decoder, prefetch_value, put_signed_varint, put_varint};
 
 use crate::{ClockReading, TimeJumps};
 
@@ -87,6 +87,12 @@ impl TimeMarks {
     /// Returns the newest mark, which never changes.
     pub fn get_last(&self) -> Option<TimeMark> {
         self.marks.last().copied()
+    }
+
+    /// Starts to load the newest mark, which each timestamp needs.
+    #[inline]
+    pub fn prefetch_last(&self) {
+        self.marks.last().inspect(|mark| prefetch_value(*mark));
     }
 
     /// Returns what the newest mark says about the group time, if it has version 6.

@@ -6,17 +6,27 @@ use crate::{Context, Defect, Message, MessageBody, NodeId, ProcessId, ReplicaId,
 impl Replica {
     /// Handles a message. `sender` is the process at the other end of the link.
     pub fn handle_message(&mut self, context: &mut Context, sender: ProcessId, message: Message) {
-        let is_current = message.term == self.hard_state.term && message.generation == self.hard_state.generation;
-        let is_routine = is_current && self.is_converged();
+        let is_routine = self.is_routine_message(sender, &message);
         match message.body {
             MessageBody::Acknowledge(acknowledgement) if is_routine => {
                 self.handle_acknowledgement(context, sender, acknowledgement);
             }
-            MessageBody::Append(append) if is_routine && self.is_routine_append(sender.replica_id, &append) => {
-                self.handle_append(context, append);
-            }
+            MessageBody::Append(append) if is_routine => self.handle_append(context, append),
             _ => self.process_input(context, |replica, context| replica.filter_message(context, sender, message)),
         }
+    }
+
+    /// Returns whether `message` can only move indexes, and so starts no epoch.
+    #[inline]
+    pub fn is_routine_message(&self, sender: ProcessId, message: &Message) -> bool {
+        let is_current = message.term == self.hard_state.term && message.generation == self.hard_state.generation;
+        is_current
+            && self.is_converged()
+            && match &message.body {
+                MessageBody::Acknowledge(_) => true,
+                MessageBody::Append(append) => self.is_routine_append(sender.replica_id, append),
+                _ => false,
+            }
     }
 
     /// Handles messages of other generations (R12), and those that the replica must not handle yet (R10.1).

@@ -147,8 +147,8 @@ impl Replica {
         self.recheck_invalid_register(context);
     }
 
-    /// Returns whether flushes and replication messages can only move indexes, so that they may skip `process_input`.
-    fn is_converged(&self) -> bool {
+    /// Returns whether flushes and replication messages can only move indexes, and so start no epoch.
+    pub fn is_converged(&self) -> bool {
         match &self.leadership {
             Some(leadership) => leadership.is_converged(),
             None => {

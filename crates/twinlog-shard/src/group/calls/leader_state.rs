@@ -49,7 +49,9 @@ impl Group {
         command: Bytes,
     ) -> Option<LogIndex> {
         let index = self
-            .step_replica(context, |replica, step_context| replica.append_command(step_context, command.clone()))
+            .step_replica_with_holder(context, None, |replica, step_context| {
+                replica.append_command(step_context, command.clone())
+            })
             .ok()?;
         self.leader_state.as_mut()?.apply_command(index, &command);
         self.track_outbox(context);
