@@ -7,7 +7,7 @@ use anyhow::ensure;
 use serde_json::json;
 use twinlog_net::listen_for_termination;
 use twinlog_tools::local::{
-    ClusterFile, ClusterOptions, ClusterSetup, FaultChanges, Injection, LocalCluster, Ownership, spawn_process,
+    ClusterFile, ClusterOptions, ClusterSetup, FaultChanges, Injection, LocalCluster, Ownership, Site, spawn_process,
 };
 use twinlog_tools::workload::{ClusterShape, FaultSpec};
 
@@ -92,6 +92,10 @@ struct UpArguments {
     /// Return once the cluster serves, and leave it running until `local down`
     #[arg(long)]
     detach: bool,
+    /// Run the processes with this binary, and without the injection of network and disk faults. scripts/build-optimized
+    /// trains the binary of the release archive this way
+    #[arg(long, value_name = "PATH", hide = true)]
+    program: Option<PathBuf>,
     #[command(flatten)]
     setup: ClusterSetup,
 }
@@ -149,7 +153,11 @@ async fn start_cluster(arguments: UpArguments, output: OutputArguments) -> anyho
         "{} holds a cluster with {default_shape}, but the flags ask for {shape}",
         directory.display()
     );
-    let options = ClusterOptions::for_current_binary(shape, arguments.setup)?;
+    let mut options = ClusterOptions::for_current_binary(shape, arguments.setup)?;
+    if let Some(program) = arguments.program {
+        let site = Site { ip_address: "127.0.0.1".into(), command_prefix: Vec::new(), injects_faults: false };
+        (options.program, options.sites) = (std::path::absolute(program)?, Some([site.clone(), site.clone(), site]));
+    }
     let ownership = if arguments.detach { Ownership::Detached } else { Ownership::Owned };
     let cluster = LocalCluster::start_cluster(directory, &options, ownership).await?;
     let termination = listen_for_termination()?;
