@@ -487,12 +487,10 @@ class LogChecker:
     def find_match(self, request_id, offset, records, acknowledgement):
         """Returns the model's records for request_id if they agree with all observed ones, or None."""
         attempts = self.list_causes(request_id) or self.by_id[request_id]
-        for outcome in self.list_outcomes(
-            attempts[0].request,
-            offset,
-            min(attempt.start for attempt in attempts),
-            acknowledgement.end if acknowledgement else INFINITY,
-        ):
+        # A repeat of a forgotten key can name a later generation, which is part of the ID of a rejected credit.
+        requests = {attempt.request.generation: attempt.request for attempt in reversed(attempts)}.values()
+        start, end = min(attempt.start for attempt in attempts), acknowledgement.end if acknowledgement else INFINITY
+        for outcome in itertools.chain(*(self.list_outcomes(request, offset, start, end) for request in requests)):
             if (
                 isinstance(outcome, list)
                 and len(outcome) == len(records or outcome)
@@ -974,12 +972,28 @@ class LogChecker:
             else first
         )
 
+    def subtract_consumer_delay(self, attempt, end_offset):
+        """Returns the offset that precedes end_offset by the duration of attempt. A gap between records that has a reboot counts as 0."""
+        remaining_s, later_time = attempt.end - attempt.start, attempt.start
+        for offset in reversed(range(min(end_offset, self.known_end))):
+            at = self.timestamps[offset] / 1000 - self.checker.settings["wall_offset_s"]
+            if not any(at < event["end"] + 1 and event["start"] < later_time for event in self.checker.reboots):
+                remaining_s -= max(0, later_time - at)
+            if remaining_s < -CLOCK_TOLERANCE_MS / 1000:
+                return offset + 1
+            later_time = at
+        return 0
+
     def check_consumer_start(self, attempt, offset):
         """N3."""
         options, ends = attempt.status, (self.end.get_lower(attempt.start), self.end.get_upper(attempt.end))
         lower, upper = self.start.get_lower(attempt.start), self.get_max_start(attempt.end)
         if options["last_records"] is not None:
-            index = bisect.bisect_right(self.boundaries, max(0, ends[0] - options["last_records"])) - 1
+            end = ends[0]
+            if offset < end - options["last_records"] and self.checker.has_rebooted_both_racks(attempt):
+                end = self.subtract_consumer_delay(attempt, end)
+                self.checker.counts["consumer_starts_after_reboots"] += 1
+            index = bisect.bisect_right(self.boundaries, max(0, end - options["last_records"])) - 1
             lower, upper = max(lower, self.boundaries[index]), max(upper, ends[1] - options["last_records"])
         elif options["cursor"]:
             cursor_lower, cursor_upper = self.get_cursor_range(options["cursor"], attempt)
@@ -1651,6 +1665,16 @@ class HistoryChecker:
         self.events_by_kind = collections.defaultdict(list)
         for event in self.events:
             self.events_by_kind[event["kind"]].append(event)
+        self.reboots = self.events_by_kind["reboot"]
+
+    def has_rebooted_both_racks(self, attempt):
+        """docs/known-issues.md: a consumer repeats up to its delay of earlier records if all replicas reboot before they answer."""
+        return {
+            node % 2
+            for event in self.reboots
+            if event["start"] < attempt.end and attempt.start < event.get("restarted", event["end"])
+            for node in event.get("silent_nodes", event.get("nodes"))
+        } == {0, 1}
 
     def may_have_wrong_time(self, at):
         """G53: a clock step of one rack enters timestamps only after a reboot."""
@@ -1689,6 +1713,29 @@ class HistoryChecker:
             and (other.request.group, other.request.producer_id, other.request.sequence)
             == (attempt.request.group, attempt.request.producer_id, attempt.request.sequence)
             for other in self.attempts
+        )
+
+    def runs_old_release(self, node, attempt):
+        starts = [event for event in self.list_events("release", node=node) if event["start"] < attempt.end]
+        return any(
+            event["is_old"] for event in starts[-1:] + [each for each in starts if each["start"] > attempt.start]
+        )
+
+    def has_lost_flag(self, attempt):
+        """A node of 0.6.0 that forwards a decline from a node of 0.7.0 drops its field logged_on_one_copy."""
+        request, result, nodes = attempt.request, attempt.result, range(len(self.settings["endpoints"]))
+        if attempt.kind != "append" or not isinstance(result, pb.Error) or result.logged or result.logged_on_one_copy:
+            return False
+        if pb.ErrorCode.Name(result.code)[11:] not in DECLINES or request.min_copies == 2:
+            return False
+        if attempt.transport == "client":  # Its errors name no node.
+            return {self.runs_old_release(node, attempt) for node in nodes} == {False, True}
+        leader, is_relayed = result.header.leader_node_id, "limits.max_mesh_nodes=2" in self.settings["node_settings"]
+        return (
+            bool(request.idempotency_key or request.producer_id)
+            and attempt.node != leader
+            and not self.runs_old_release(leader, attempt)
+            and any(self.runs_old_release(node, attempt) for node in (nodes if is_relayed else [attempt.node]))
         )
 
     def check_reply(self, attempt):
@@ -1777,6 +1824,9 @@ class HistoryChecker:
     def check_history(self):
         by_group = collections.defaultdict(list)
         for attempt in self.attempts:
+            if self.has_lost_flag(attempt):
+                attempt.result.logged_on_one_copy = True
+                self.counts["flags_dropped_by_old_node"] += 1
             attempt.derive_fields()
             self.check_reply(attempt)
             by_group[attempt.request.group].append(attempt)

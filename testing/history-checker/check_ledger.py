@@ -72,6 +72,7 @@ class LedgerChecker:
                     )
                     if record.delta < 0 or row == "closed_hold":
                         self.counts["reversals"] += 1
+                        self.check_reversal(log, record)
                         reversed_outcomes = [
                             entry for entry in outcomes if entry[0] == group and entry[1][2:4] == outcome[2:4]
                         ]
@@ -83,6 +84,15 @@ class LedgerChecker:
                     if record.sequence <= last_sequences.get(record.source_group, -1) and not self.checker.has_recovery:
                         self.report("credit_out_of_order", f"group {group}: {format_message(record)}")
                     last_sequences[record.source_group] = record.sequence
+
+    def check_reversal(self, log, record):
+        """The loss of a rack after a cut reverses no credit, unless the barrier has given up."""
+        at = record.timestamp / 1000 - self.checker.settings["wall_offset_s"]
+        for event in self.checker.list_events("rack_loss", timeouts=0):
+            if event["start"] < at < event["end"]:
+                self.report(
+                    "reversed_credit", f"{log.name}, after the faults {event['faults']}: {format_message(record)}"
+                )
 
     def find_outcome(self, source, sequence):
         return next((outcome for _, outcome in self.outcomes.get((source, sequence), ())), None)
@@ -129,7 +139,7 @@ class LedgerChecker:
             faults = [
                 event
                 for event in self.checker.events
-                if event["kind"] not in ("episode", "settled", "command", "expect_service", "variant")
+                if event["kind"] not in ("episode", "settled", "command", "expect_service", "variant", "release")
             ]
             faulty_seconds = {
                 second for event in faults for second in range(int(event["start"]) - 1, int(event["end"]) + 2)

@@ -17,6 +17,8 @@ from pathlib import Path
 
 from support import TWINLOG, ProcessCluster, create_stub, find_binary, get_error_name, grpc, log_pb2, wait_until
 
+from copy_episodes import RELAY_FAULTS, CopyEpisodes
+
 SEED, DURATION_S, EPISODES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
 RANDOM, SCRIPT_DIRECTORY = random.Random(SEED), Path(__file__).parent
 NETWORK_FAULTS = [
@@ -86,7 +88,9 @@ class NotRestored(Exception):
     pass
 
 
-class FaultCluster(ProcessCluster):
+class FaultCluster(CopyEpisodes, ProcessCluster):
+    random, copy_age_s = RANDOM, COPY_AGE_S
+
     def __init__(self):
         super().__init__(int(os.environ.get("NODE_COUNT", RANDOM.choice([2, 4, 4, 4, 6, 6]))))
         self.node_ids, self.group_count = (
@@ -115,7 +119,7 @@ class FaultCluster(ProcessCluster):
             (0.2, "shard.trust_restart_marker=true"),
             (0.9, "limits.max_buffer_mb=256"),
             (1, "controller.poll_interval=1s"),
-            (0.4, f'witness.relays=["{self.host}:17800","{self.host}:17801"]'),
+            (1 if "relays" in EPISODES else 0.4, f'witness.relays=["{self.host}:17800","{self.host}:17801"]'),
         ]:
             self.settings += [setting] * (RANDOM.random() < probability)
         self.settings += ["storage.checkpoint_mb=1"] * ("storage.small_files=true" not in self.settings) + sys.argv[4:]
@@ -125,7 +129,7 @@ class FaultCluster(ProcessCluster):
         )
         self.node_flags = [part for setting in self.settings for part in ("--set", setting)]
         self.relay_addresses = [f"{self.host}:{17800 + index}" for index in range(2)] * any(
-            "relays" in setting for setting in self.settings
+            "relays" in setting and STORE != "minio" for setting in self.settings
         )
         self.events, self.rules, self.held_names, self.commands, self.lock = [], {}, set(), [], threading.RLock()
         self.failed_flush_counts, self.may_exit, self.has_lost_replica = [0] * len(self.endpoints), set(), False
@@ -178,15 +182,9 @@ class FaultCluster(ProcessCluster):
 
     def log_event(self, kind, start=None, **details):
         now = time.monotonic()
-        self.events.append(
-            {
-                "kind": kind,
-                "start": start or now,
-                "end": now,
-                "clock": time.strftime("%T") + f"{time.time() % 1:.3f}"[1:],
-                **details,
-            }
-        )
+        clock = time.strftime("%T") + f"{time.time() % 1:.3f}"[1:]
+        self.events.append(event := {"kind": kind, "start": start or now, "end": now, "clock": clock, **details})
+        return event
 
     def read_new_log_lines(self):
         """Logs an event for each match of LOG_PATTERNS. It spans the time since the last call, because step_clock shifts the timestamps of the lines."""
@@ -248,7 +246,9 @@ class FaultCluster(ProcessCluster):
         with self.lock:
             if name in self.old_names and command[0] == TWINLOG:
                 command[0] = find_binary("TWINLOG_0_6")
-            if name.startswith("witness"):
+            if name.startswith("node"):
+                self.log_event("release", node=int(name[5:]), is_old=name in self.old_names)
+            if name.startswith(("witness", "relay")):
                 command += ["--fault-file", self.directory / f"{name}.faults"]
             super().start_process(name, command, environment)
 
@@ -310,33 +310,43 @@ class FaultCluster(ProcessCluster):
                     self.start_named(name)
 
     def apply_rules(self):
-        """Writes the fault files, and returns whether every node has confirmed them."""
+        """Writes the fault files, and returns whether every node and relay has confirmed them."""
         with self.lock:
             sequence = time.time_ns() // 1000
-            for name in [f"node-{node}" for node in self.node_ids] + [f"witness-{index}" for index in range(3)]:
+            names = [f"node-{node}" for node in self.node_ids]
+            names += [f"relay-{index}" for index in range(len(self.relay_addresses))]
+            for name in names + [f"witness-{index}" for index in range(3)]:
                 faults = {"sequence": sequence, "links": [], "disk": {}, "witness": {}}
                 for rule_name, section, value in itertools.chain(*self.rules.values()):
-                    if rule_name == name:
-                        faults[section].append(value) if section == "links" else faults[section].update(value)
+                    if rule_name == name and section in ("disk", "witness"):
+                        faults[section].update(value)
+                    elif rule_name == name:
+                        faults.setdefault(section, []).append(value)
                 if name.startswith("node"):
                     faults["disk"]["failed_flush_count"] = self.failed_flush_counts[int(name[5:])]
                 (self.directory / "faults.tmp").write_text(json.dumps(faults))
                 (self.directory / "faults.tmp").rename(self.directory / f"{name}.faults")
                 if process := self.processes.get(name):
                     process.send_signal(signal.SIGUSR1)
-        paths = [self.directory / f"node-{node}.faults.applied" for node in self.node_ids]
+        paths = [self.directory / f"{name}.faults.applied" for name in names]
         return wait_until(
             lambda: all(path.exists() and int(path.read_text() or 0) >= sequence for path in paths), 0.3, 0.005
         )
 
-    def hold_rules(self, kind, rules, duration_s, **details):
-        self.rules = {**self.rules, id(rules): rules}
+    @contextlib.contextmanager
+    def keep_rules(self, kind, rules, **details):
+        with self.lock:
+            self.rules[id(rules)] = rules
         is_confirmed, start = self.apply_rules(), time.monotonic()
-        time.sleep(duration_s)
+        yield
         self.log_event(kind, start, is_confirmed=is_confirmed, **details)
         with self.lock:
-            self.rules = {key: value for key, value in self.rules.items() if key != id(rules)}
+            self.rules.pop(id(rules), None)
         self.apply_rules()
+
+    def hold_rules(self, kind, rules, duration_s, **details):
+        with self.keep_rules(kind, rules, **details):
+            time.sleep(duration_s)
 
     def create_link_rules(self, sources, targets, fault={"cut": True}, is_one_way=False):
         rules = []
@@ -348,11 +358,12 @@ class FaultCluster(ProcessCluster):
             rules += [(f"node-{node}", "links", {"remotes": addresses, **directions}) for node in nodes]
         return rules
 
+    def list_store_addresses(self):
+        return self.witness_addresses + [f"{self.host}:{port}" for port in (self.ETCD_PORT, self.MINIO_PORT)]
+
     def create_witness_rules(self, nodes):
         rule = {
-            "remotes": self.witness_addresses
-            + self.relay_addresses
-            + [f"{self.host}:{port}" for port in (self.ETCD_PORT, self.MINIO_PORT)],
+            "remotes": self.list_store_addresses() + self.relay_addresses,
             "outbound": {"cut": True},
             "inbound": {"cut": True},
         }
@@ -376,7 +387,7 @@ class FaultCluster(ProcessCluster):
             self.stop_process(name, method == "reboot")
         start = time.monotonic() + 0.05
         time.sleep(duration_s)
-        self.log_event(
+        event = self.log_event(
             method,
             start,
             names=names,
@@ -387,6 +398,7 @@ class FaultCluster(ProcessCluster):
             self.processes[name].send_signal(signal.SIGCONT) if method == "pause" else self.start_named(name)
             self.held_names.discard(name)
             time.sleep(RANDOM.choice([0, 0, 0.5]) * (len(names) > 1))
+        event["restarted"] = time.monotonic()
 
     def start_command(self, *arguments):
         self.commands = [command for command in self.commands if command.poll() is None]
@@ -446,6 +458,10 @@ class FaultCluster(ProcessCluster):
                 "reboot" if "reboot" in kind else RANDOM.choice(["kill", "pause"]),
                 duration_s,
             )
+        elif kind in RELAY_FAULTS:
+            self.inject_relay_fault(kind, some_nodes, duration_s)
+        elif kind == "set_leader_rack":
+            self.start_command("leader-rack", RANDOM.choice(["rack-a", "rack-b", "both"]))
         elif kind == "cut_racks":
             rules = self.create_link_rules(self.node_ids[::2], self.node_ids[1::2])
             isolated = RANDOM.choice([[], [], list(self.node_ids[node % 2 :: 2])])
@@ -1038,9 +1054,9 @@ class FaultCluster(ProcessCluster):
         self.start_nodes(nodes)
         self.recover_if_needed(nodes)
 
-    def run_clone(self):
+    def run_clone(self, node=None):
         """Runs a copy of a node at other addresses (G13)."""
-        node = RANDOM.choice(self.node_ids)
+        node = RANDOM.choice(self.node_ids) if node is None else node
         self.copy_directories([f"node-{node}"], "clone")
         self.held_names.add("clone")
         self.start_process(
@@ -1416,7 +1432,7 @@ def finish_backup(cluster):
             error=result.stderr[-1000:],
         )
     if not result.returncode:
-        first_ms = int(1000 * (cluster.events[0]["end"] + 4 + time.time() - time.monotonic()))
+        first_ms = int(1000 * (cluster.load_start_time + 4 + time.time() - time.monotonic()))
         times = [entry for entry in json.loads(result.stdout)["restorable_times"] if entry["end"] >= first_ms]
         entry = RANDOM.choice(times)
         restore_backup(
@@ -1545,7 +1561,8 @@ def run_history():
             cluster.start_named(STORE)
         for index in range(len(cluster.relay_addresses)):
             cluster.start_named(f"relay-{index}")
-        cluster.start_cluster(cluster.group_count, has_cas_service=STORE == "cas")
+        init_flags = ["--leader-rack", os.environ["LEADER_RACK"]] if "LEADER_RACK" in os.environ else []
+        cluster.start_cluster(cluster.group_count, init_flags, has_cas_service=STORE == "cas")
         settings = {
             "seed": SEED,
             "endpoints": cluster.endpoints,
@@ -1580,7 +1597,8 @@ def run_history():
             load = subprocess.Popen(
                 [sys.executable, SCRIPT_DIRECTORY / "load.py", json.dumps(settings), directory / "history.pickle"]
             )
-            end_time = time.monotonic() + DURATION_S
+            cluster.load_start_time = time.monotonic()
+            end_time = cluster.load_start_time + DURATION_S
             time.sleep(4)
             try:
                 while time.monotonic() < end_time:
@@ -1618,6 +1636,7 @@ def run_history():
             ]:
                 cluster.log_event("bad_log_line", name=path.name, line=line[:700])
         (directory / "run.json").write_text(json.dumps({"settings": settings, "events": cluster.events}))
+        print("settings:", *cluster.settings)
         print(f"seed {SEED} {EPISODES} nodes={len(cluster.endpoints)} groups={cluster.group_count} {STORE} {directory}")
         status = subprocess.run([sys.executable, SCRIPT_DIRECTORY / "check.py", directory]).returncode
         if status:

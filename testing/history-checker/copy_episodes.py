@@ -1,0 +1,184 @@
+"""The episodes of run.py that aim faults at a second copy in transit: a paced catch-up, a rebuild, a tail or a slow node."""
+
+import contextlib
+import signal
+import threading
+import time
+
+from support import wait_until
+
+SHORT_FAULTS = ["kill", "terminate", "pause", "reboot", "cut_node", "cut_link", "slow_disk", "stall_flush"]
+RELAY_FAULTS = ["stop_relay", "cut_relay", "cut_store", "cut_store", "cut_relay_store", "delay_relay"]
+# A period of 2 s and the 0.5 s of docs/reference/witness.md#relays, with a margin.
+MAX_RELAY_ONLY_SERVICE_S = 3
+
+
+class CopyEpisodes:
+    """A part of FaultCluster."""
+
+    @contextlib.contextmanager
+    def select_fault_nodes(self, nodes):
+        self.fault_nodes = nodes
+        try:
+            yield
+        finally:
+            self.fault_nodes = None
+
+    def create_bandwidth_rules(self, senders, receivers, kbit_per_s):
+        """Limits the traffic from senders to the peer ports of receivers, in one queue."""
+        limit = {"kbit_per_s": kbit_per_s, "queue_file": str(self.marker_directory / f"link-{time.time_ns()}")}
+        rules = []
+        for nodes, outbound, inbound in [(senders, receivers, []), (receivers, [], senders)]:
+            remotes = {
+                "outbound_remotes": list(map(self.get_peer_address, outbound)),
+                "inbound_remotes": list(map(self.get_peer_address, inbound)),
+            }
+            rules += [(f"node-{node}", "bandwidth_limits", limit | remotes) for node in nodes]
+        return rules
+
+    def read_metric(self, node, name):
+        """Returns the sum of all series of the metric name, or 0 if node does not answer."""
+        try:
+            return sum(value for key, value in self.get_metrics(node).items() if key.split("{")[0] == name)
+        except OSError:
+            return 0
+
+    def inject_relay_fault(self, kind, nodes, duration_s):
+        cut = {"outbound": {"cut": True}, "inbound": {"cut": True}}
+        relay_names = [f"relay-{index}" for index in range(len(self.relay_addresses))]
+        node_names, store_rule = [f"node-{node}" for node in nodes], {"remotes": self.list_store_addresses(), **cut}
+        if kind == "cut_store":
+            rules = [(name, "links", store_rule) for name in node_names]
+            with self.keep_rules(kind, rules):
+                time.sleep(min(duration_s, MAX_RELAY_ONLY_SERVICE_S))
+                if duration_s > MAX_RELAY_ONLY_SERVICE_S:
+                    self.hold_rules(
+                        "only_relay", [], duration_s - MAX_RELAY_ONLY_SERVICE_S, witnessless_nodes=list(nodes)
+                    )
+        elif kind == "cut_relay_store":
+            rules = [(name, "links", store_rule) for name in node_names + relay_names]
+            self.hold_rules(kind, rules, duration_s, witnessless_nodes=list(nodes))
+        else:
+            delay = {"inbound": {"delay_ms": self.random.choice([10, 60, 400]), "jitter_ms": 40}}
+            rule = {"remotes": self.relay_addresses[: self.random.choice([1, 2])], **(cut if "cut" in kind else delay)}
+            self.hold_rules(kind, [(name, "links", rule) for name in node_names], duration_s)
+
+    def starve_node(self, node, duration_s):
+        """Takes most of the CPU time from node, in pauses that are mostly shorter than the failure detector's timeouts."""
+        start, pause_s = time.monotonic(), self.random.choice([0.01, 0.03, 0.06])
+        for name in self.acquire_names([f"node-{node}"]):
+            while time.monotonic() < start + duration_s:
+                self.processes[name].send_signal(signal.SIGSTOP)
+                time.sleep(pause_s * self.random.uniform(0.5, 1.5))
+                self.processes[name].send_signal(signal.SIGCONT)
+                time.sleep(pause_s / 3)
+            self.held_names.discard(name)
+        self.log_event("starve", start, node=node, pause_s=pause_s)
+
+    def run_relays(self):
+        """Keeps one rack on one copy, and injects faults into the paths of its reads. The peers can take over from the tails."""
+        nodes = self.list_rack(self.random.randrange(2))
+        rules = self.create_link_rules(nodes, self.list_rack(nodes[0] + 1))
+        with self.keep_rules("cut_racks", rules, peerless_nodes=list(self.node_ids)):
+            self.run_faults(RELAY_FAULTS + ["stop_witness", "delay_witness", "pause", "kill", "cut_node"], 12)
+
+    def run_barrier(self):
+        """Heals a rack cut on a narrow link, and loses the winning rack during the catch-up. No credit may be reversed."""
+        self.stop_commands()
+        racks, first_event_index = [self.list_rack(0), self.list_rack(1)], len(self.events)
+        faults = self.random.choice([[], SHORT_FAULTS, ["kill", "reboot"], ["move_group", "move_leader"]])
+        cut_rules = self.create_link_rules(*racks)
+        with contextlib.ExitStack() as stack:
+            with self.keep_rules("cut_racks", cut_rules, peerless_nodes=list(self.node_ids)):
+                time.sleep(2)
+                self.run_faults(faults, self.random.choice([0, 2, 4]), max_duration_s=1)
+                time.sleep(1)
+                losers, winners = sorted(racks, key=lambda rack: sum(self.read_metric(n, "led_groups") for n in rack))
+                kbit_per_s = self.random.choice([400, 800, 2000])
+                stack.enter_context(self.keep_rules("narrow", self.create_bandwidth_rules(winners, losers, kbit_per_s)))
+            for _ in range(self.random.choice([0, 0, 1, 3])):
+                time.sleep(self.random.uniform(0.1, 1.5))
+                self.hold_rules("flap_racks", cut_rules, self.random.choice([0.1, 0.5, 1.5]))
+            with self.select_fault_nodes(self.random.choice([winners, losers])):
+                self.run_faults(faults, self.random.choice([0, 0, 1, 3]), max_duration_s=1)
+            time.sleep(self.random.choice([0, 0.1, 0.5, 2]))
+            self.stop_commands()
+            timeout_count = sum(self.read_metric(node, "credit_barrier_timeouts_total") for node in self.node_ids)
+            self.stop_nodes(winners, True)
+        for node in winners:
+            self.replace_directory(f"node-{node}", False)
+        self.start_nodes(winners)
+        self.recover_if_needed(winners)
+        self.require_settled()
+        self.log_event("rack_loss", self.events[first_event_index]["start"], faults=faults, timeouts=timeout_count)
+
+    def run_rebuild(self):
+        """Copies the replicas of one node over a narrow link, to its empty disk or to the other nodes of its rack."""
+        self.stop_commands()
+        node = self.random.choice(self.node_ids)
+        rack, peers, is_wiped = self.list_rack(node), self.list_rack(node + 1), self.random.random() < 0.6
+        rules = self.create_bandwidth_rules(peers, [node] if is_wiped else rack, self.random.choice([300, 1000, 3000]))
+        self.stop_nodes([node])
+        with self.keep_rules("narrow", rules):
+            if is_wiped:
+                self.replace_directory(f"node-{node}", False)
+                self.start_nodes([node])
+            else:
+                self.start_command("drain-node", node)
+            time.sleep(self.random.choice([0, 2]))
+            self.run_faults(self.draw_faults(), 12, max_duration_s=3)
+        if not is_wiped:
+            self.stop_commands()
+            self.start_nodes([node])
+            add_arguments = ["add-node", self.endpoints[node], "--no-rebalance"]
+            wait_until(lambda: not self.run_cluster_command(*add_arguments).returncode, 20, 1)
+            self.run_cluster_command("rebalance")
+        self.recover_if_needed([node])
+
+    def run_holder_loss(self):
+        """Wipes, restores, corrupts or clones a node that holds tails and whose own groups lead nothing alone. No write may be lost."""
+        self.stop_commands()
+        node = self.random.choice(self.node_ids)
+        self.stop_nodes([node])
+        time.sleep(3)
+        # A survivor is in the other rack, so a holder beside node has no only copy.
+        holders = [other for other in self.list_rack(node) if self.read_metric(other, "held_tails")]
+        for holder in self.random.sample(holders, min(1, len(holders))):
+            name, variant = f"node-{holder}", self.random.choice(["wipe", "restore", "damage", "clone"])
+            self.log_event("variant", variant=variant, nodes=[holder])
+            if variant == "clone":
+                self.run_clone(holder)
+                break
+            if variant == "restore":
+                self.copy_directories([name])
+                time.sleep(self.copy_age_s)
+            self.stop_nodes([holder], self.random.random() < 0.5)
+            if variant == "damage":
+                self.damage_files(holder, ["*.data"], ["flip", "block", "delete"], 5)
+            else:
+                self.replace_directory(name, variant == "restore")
+            self.start_nodes([holder])
+            time.sleep(3)
+        self.start_nodes([node])
+        self.recover_if_needed(holders or [node])
+
+    def run_slow(self):
+        """Keeps one node slow, and meanwhile injects faults into it, its leaders and their holders."""
+        node, variant = self.random.choice(self.node_ids), self.random.choice(["disk", "disk", "link", "cpu"])
+        others, delay_ms = [other for other in self.node_ids if other != node], self.random.choice([15, 40, 120])
+        rules = {
+            "disk": [(f"node-{node}", "disk", {"flush_delay_ms": delay_ms})],
+            "link": self.create_link_rules([node], others, {"delay_ms": delay_ms // 3, "jitter_ms": 10}),
+            "cpu": [],
+        }[variant]
+        thread = threading.Thread(target=self.starve_node, args=[node, 15 * (variant == "cpu")])
+        with self.keep_rules("slow_" + variant, rules, node=node):
+            thread.start()
+            time.sleep(4)
+            self.log_event("slow_state", bypassed=sum(self.read_metric(other, "groups_bypassing") for other in others))
+            kinds = self.random.choice([SHORT_FAULTS, ["kill", "pause", "reboot"], self.draw_faults()])
+            self.run_faults(kinds, 10, max_duration_s=3)
+            thread.join()
+
+    def run_leader_rack(self):
+        self.run_faults(["set_leader_rack"] * 3 + ["cut_racks", "cut_racks_one_way", "move_group"] + SHORT_FAULTS, 15)
