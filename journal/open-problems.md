@@ -31,6 +31,8 @@ or "no attempt", a fix is left to try. These come first, because they take the f
 | [Single appends get `DISK_FULL` after such a catch-up](bugs/repair-cursor-blocks-catch-up.md), or [in a burst](bugs/burst-fills-disk-with-wal.md) | `repair_cursor_blocks_catch_up_after_cut` | Faster checkpoints made it rare. |
 | [Those steps are slow](bugs/seeds-that-miss-a-time-bound.md) | `small_followers_catch_up_in_steps_within_the_bound_of_the_simulator` | Steps that never ended are fixed. |
 | Every tail of a group with transfers holds back retention | `tail_in_the_other_rack_holds_no_trim_and_no_settlement` | [The cursor advances in steps](ledger/advancing-repair-cursor.md). |
+| Credits wait until a group has moved back to an evacuated rack | `evacuated_rack_return_stops_credits` | Nothing. The outdated replica could be the learner. |
+| Credits of a group beside a dead node wait if that node's rack wins a cut | `lost_cut_stops_credits_of_rebuild` | Nothing. The claim could weigh solo leaders above writers. |
 | Credits wait for a follower without space for the outboxes | `credits_arrive_beside_a_follower_that_has_no_space_for_their_outbox` | Nothing |
 | [Unflushed appends exceed the reserve file](bugs/unflushed-appends-exceed-reserve.md) | `unflushed_appends_exceed_reserve` | Three designs on paper |
 | [One wrong clock lets both racks win the claim](bugs/wrong-clock-voids-takeover-claim.md) | `claim_stays_with_its_rack_if_its_writer_alone_has_a_wrong_clock` | Nothing |

@@ -77,7 +77,8 @@ with LedgerCluster(2, SETTINGS) as cluster:
     if IS_CONTROL and IS_CREDIT_CHECKED:
         cluster.inject_fault("kill", "--target", "rack-a")
         cluster.run_command("local", "heal")
-        time.sleep(4)
+        paid_balance = 101
+        wait_until(lambda: cluster.get_balance(SHOP) == paid_balance, 180, 1)
     else:
         cluster.lose_rack_a()
     for node_id in (1, 3):
