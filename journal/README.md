@@ -177,6 +177,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Review of the protocol changes of 0.5.0](checks/review-of-protocol-0.5.md)
 - [Review of the tests that changed for 0.6.0](checks/review-of-changed-tests-0.6.md)
 - [Review of the tests that changed for 0.7.0](checks/review-of-changed-tests-0.7.md)
+- [Tests of 0.7.0 from outside](checks/outside-tests-0.7.md)
 - [Review of the proofs for the open bugs of 0.6.0](checks/review-of-proofs-0.6.md)
 - [The deterministic simulation](checks/simulation.md)
 - [A benchmark of large clusters in the simulator](checks/simulated-benchmark.md)

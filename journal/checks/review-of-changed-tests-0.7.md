@@ -6,7 +6,7 @@ versions 4 and 5, programs of releases before 0.6, empty relay probes and their 
 
 ## Weaker
 
-The rows are in the order of their importance. None was restored at f8c842d9.
+The rows are in the order of their importance. None was restored at f8c842d9. [A later tester](outside-tests-0.7.md#restored-tests) has restored most.
 
 | Test | What changed | Verdict | What would restore it |
 |---|---|---|---|

@@ -114,6 +114,9 @@ mod tests {
             let used_hosts = HashSet::<u8>::from_iter(candidates.iter().map(|id| hosts.as_bytes()[*id as usize]));
             assert!(used_hosts.len() == 3 && used_hosts.iter().all(u8::is_ascii_uppercase), "{candidates:?}");
         }
+        let metadata = create_metadata("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ");
+        let first_ids = Vec::from_iter((0..26).map(|node_id| metadata.list_remote_holder_candidates(node_id)[0]));
+        assert!((26..52).all(|id| first_ids.iter().filter(|other| **other == id).count() <= 4), "{first_ids:?}");
         assert_eq!(create_metadata("aAAAA").list_remote_holder_candidates(0).len(), 3);
         assert_eq!(create_metadata("aab").list_remote_holder_candidates(0), [0; 0]);
     }

@@ -93,12 +93,15 @@ impl RandomSchedule {
             setup.node_settings.push("shard.maintenance_interval=1s".into());
         }
         let mut generator = FaultGenerator { node_count: cluster.nodes, rollback_rack: rng.random_range(0..2), rng };
-        let faults = generator.draw_faults();
+        let mut faults = generator.draw_faults();
         if generator.rng.random_bool(0.5) {
             (load.mix.append, load.mix.payment, load.repeat_share) = (0.15, 0.35, 0.1);
         }
         if generator.rng.random_bool(0.25) {
             load.client = ClientKind::Unary;
+        }
+        if generator.rng.random_bool(0.15) {
+            faults.insert(0, generator.draw_bandwidth_limit());
         }
         let name = format!("random-{seed}");
         Self { workload: Workload { name, seed, warmup_s: 0.5, duration_s: DURATION_S, cluster, load, faults }, setup }
@@ -143,6 +146,19 @@ impl FaultGenerator {
         }
         faults.sort_by(|a, b| a.at_s.partial_cmp(&b.at_s).unwrap_or(std::cmp::Ordering::Equal));
         faults
+    }
+
+    /// Limits the rack link for the whole run. A limit below the load's own bandwidth would only overload the cluster.
+    fn draw_bandwidth_limit(&mut self) -> FaultSpec {
+        FaultSpec {
+            kind: FaultKind::Bandwidth,
+            at_s: Some(0.0),
+            duration_s: Some(DURATION_S),
+            from: Some(Target::Rack(0)),
+            to: Some(Target::Rack(1)),
+            mbit_per_s: Some(self.draw_scale(20.0, 200.0)),
+            ..FaultSpec::default()
+        }
     }
 
     /// Draws a number with three decimals whose logarithm is uniform.
@@ -218,14 +234,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn schedules_are_valid_repeatable_and_use_every_kind_but_bandwidth() {
+    fn schedules_are_valid_repeatable_and_use_every_kind() {
         let workloads: Vec<_> = (0..200).map(|seed| RandomSchedule::generate_schedule(seed).workload).collect();
         workloads.iter().for_each(|workload| workload.validate_values().unwrap());
         assert_eq!(RandomSchedule::generate_schedule(7).workload, workloads[7]);
-        // A limit below the load's own bandwidth would only overload the cluster.
-        for kind in
-            <FaultKind as clap::ValueEnum>::value_variants().iter().filter(|kind| **kind != FaultKind::Bandwidth)
-        {
+        for kind in <FaultKind as clap::ValueEnum>::value_variants() {
             assert!(workloads.iter().flat_map(|workload| &workload.faults).any(|spec| spec.kind == *kind), "{kind}");
         }
     }

@@ -136,6 +136,40 @@ fn crash_at_each_operation_of_the_migration_and_of_the_first_run_loses_nothing()
     }
 }
 
+/// Returns the name of the last WAL file of `image` that has a frame, and the end of its contents.
+fn find_wal_end(image: &DiskImage) -> (String, usize) {
+    let wal_files = image.0.iter().filter(|(name, _)| name.ends_with(".wal"));
+    let ends =
+        wal_files.filter_map(|(name, bytes)| Some((name.clone(), bytes.iter().rposition(|byte| *byte != 0)? + 1)));
+    ends.max().unwrap()
+}
+
+#[test]
+fn corrupt_or_zeroed_end_of_a_wal_with_one_copy_loses_nothing_or_makes_the_migrated_disk_old() {
+    for version in [4, 5] {
+        let fixture = load_fixture(&format!("version-{version}"));
+        let (image, expected_logs) = (fixture.save_image(), read_logs(&fixture));
+        let ((name, end_position), mut old_disk_count) = (find_wal_end(&image), 0);
+        let flips = (end_position.saturating_sub(1500)..end_position).step_by(7).map(|position| (position, false));
+        for (position, is_zeroed) in flips.chain((0..end_position).step_by(512).map(|position| (position, true))) {
+            let (disk, mut image) = (SimulatedFileSystem::default(), image.clone());
+            let contents = image.0.get_mut(&name).unwrap();
+            if is_zeroed {
+                contents[position..].fill(0);
+            } else {
+                contents[position] ^= 1;
+            }
+            disk.restore_image(image);
+            migrate_directory(Arc::new(disk.clone())).unwrap();
+            let node = try_open(&disk, ClusterVersion::OLDEST).unwrap();
+            let is_old = node.list_disk_statuses().contains(&DiskStatus::RolledBack);
+            old_disk_count += usize::from(is_old);
+            assert!(is_old || read_logs(&disk) == expected_logs, "version {version}, {position}, zeroed: {is_zeroed}");
+        }
+        assert!(old_disk_count > 0, "no change of {name} has reached a frame");
+    }
+}
+
 #[test]
 fn manifest_of_version_3_may_name_a_wal_file_without_a_frame() {
     let disk = load_migrated_fixture("version-3-expiry");

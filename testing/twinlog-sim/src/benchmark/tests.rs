@@ -21,7 +21,7 @@ struct Bounds {
 }
 
 fn assert_within_bounds(cluster_arguments: &str, other_arguments: &str, bounds: &Bounds) {
-    assert_medians_within_bounds(&[run_checked_benchmark(cluster_arguments, other_arguments)], bounds);
+    assert_report_within_bounds(&run_checked_benchmark(cluster_arguments, other_arguments), bounds);
 }
 
 fn run_checked_benchmark(cluster_arguments: &str, other_arguments: &str) -> BenchmarkReport {
@@ -34,24 +34,13 @@ fn run_checked_benchmark(cluster_arguments: &str, other_arguments: &str) -> Benc
     report
 }
 
-fn assert_medians_within_bounds(reports: &[BenchmarkReport], bounds: &Bounds) {
-    let assert_median = |name: &str, max_value: u128, get_value: fn(&BenchmarkReport) -> u128| {
-        let mut values = Vec::from_iter(reports.iter().map(get_value));
-        values.sort_unstable();
-        assert!(
-            (1..=max_value).contains(&values[values.len() / 2]),
-            "{name} is {values:?}, expected at most {max_value}"
-        );
-    };
-    assert_median("stall_ms", bounds.stall_ms, |report| report.stall.as_millis());
-    assert_median("one_copy_p50_ms", bounds.one_copy_p50_ms, |report| report.one_copy.latencies.p50.as_millis());
-    assert_median("pairing_ms", bounds.pairing_ms, |report| report.catch_up.duration.as_millis());
-    assert_median("takeover_request_count", bounds.takeover_request_count.into(), |report| {
-        report.takeover.store_counts["requests"][..2].iter().sum::<u64>().into()
-    });
-    assert_median("one_copy_request_count", bounds.one_copy_request_count.into(), |report| {
-        report.one_copy.sum_store_count("requests").into()
-    });
+fn assert_report_within_bounds(report: &BenchmarkReport, bounds: &Bounds) {
+    assert!((1..=bounds.stall_ms).contains(&report.stall.as_millis()));
+    assert!((1..=bounds.one_copy_p50_ms).contains(&report.one_copy.latencies.p50.as_millis()));
+    assert!((1..=bounds.pairing_ms).contains(&report.catch_up.duration.as_millis()));
+    let [rack_a_count, rack_b_count, _] = report.takeover.store_counts["requests"];
+    assert!((1..=bounds.takeover_request_count).contains(&(rack_a_count + rack_b_count)));
+    assert!((1..=bounds.one_copy_request_count).contains(&report.one_copy.sum_store_count("requests")));
 }
 
 #[test]
@@ -117,8 +106,9 @@ fn hang_of_a_leading_node_stays_within_its_bounds() {
     let reports = std::thread::scope(|scope| {
         [0, 1, 2, 3, 4].map(|seed| scope.spawn(move || run_seed(seed))).map(|thread| thread.join().unwrap())
     });
-    assert_medians_within_bounds(&reports, &bounds);
-    assert!(reports.iter().all(|report| report.stall.as_millis() <= 230));
+    let late_report_count = reports.iter().filter(|report| report.stall.as_millis() > bounds.stall_ms).count();
+    assert!(late_report_count <= 2, "{late_report_count} of 5 stalls exceed {} ms", bounds.stall_ms);
+    reports.iter().for_each(|report| assert_report_within_bounds(report, &Bounds { stall_ms: 230, ..bounds }));
 }
 
 #[test]

@@ -177,6 +177,9 @@ fn follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_of
             let get_end =
                 |node_id| simulation.get_replica(node_id, 0).map(|replica| replica.get_log().get_last_index());
             Ok(get_end(NODE_B) == get_end(NODE_A) && !simulation.has_full_disk()?)
+        })?;
+        simulation.run_until("the group is paired", SECOND * 4, |simulation| {
+            Ok(simulation.get_cluster_status()?.is_fully_paired())
         })
     });
 }

@@ -91,7 +91,8 @@ fn drain_of_the_only_intact_copy_loses_nothing() -> TestResult {
         pair.rotate_left(seed as usize % 2);
         delete_data_files(&mut simulation, pair[0]);
         simulation.change_cluster(Some(MetadataChange::DrainNode { node_id: pair[1] }), MoveGoal::default());
-        simulation.run_until("the drained node has left the pair", SETTLE_TIMEOUT, |simulation| {
+        // The move starts only after the repair, and `finish` waits only for moves that have started.
+        simulation.run_until("the drained node has left the pair", SECOND * 5, |simulation| {
             Ok(simulation.find_pair(0).is_some_and(|new_pair| !new_pair.contains(&pair[1])))
         })?;
         simulation.finish()?;

@@ -518,11 +518,14 @@ fn last_node_resynchronizes_as_early_as_the_first() -> TestResult {
     let config = SimulationConfig { group_count: 400, ..create_config(0, 200, 0.0) };
     let mut simulation = run_cut(config, &[])?;
     simulation.run_for(SECOND)?;
+    let count_solo_groups = |simulation: &Simulation| {
+        let get_commit_mode = |group| simulation.get_replica(198, group).and_then(Replica::get_commit_mode);
+        (0..400).filter(|group| get_commit_mode(*group) == Some(CommitMode::Solo)).count()
+    };
+    assert_eq!(count_solo_groups(&simulation), 4);
     simulation.end_all_faults();
     simulation.run_for(SECOND * 3 / 4)?;
-    let is_solo =
-        |group| simulation.get_replica(198, group).and_then(Replica::get_commit_mode) == Some(CommitMode::Solo);
-    assert_eq!((0..400).filter(|group| is_solo(*group)).count(), 0);
+    assert_eq!(count_solo_groups(&simulation), 0);
     Ok(())
 }
 

@@ -594,6 +594,14 @@ fn lose_rack_while_node_is_down(
     simulation: &mut Simulation,
     run_transfers: impl FnOnce(&mut Simulation) -> TestResult,
 ) -> TestResult {
+    lose_rack_around_barrier(simulation, true, run_transfers)
+}
+
+fn lose_rack_around_barrier(
+    simulation: &mut Simulation,
+    waits_for_barrier: bool,
+    run_transfers: impl FnOnce(&mut Simulation) -> TestResult,
+) -> TestResult {
     let pairs: Vec<_> = (0..4).map(|group| simulation.find_pair(group).unwrap()).collect();
     let kill = simulation.start_fault(Fault::Kill { node_id: 1 });
     let cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_A), to: Target::Rack(1) });
@@ -605,7 +613,8 @@ fn lose_rack_while_node_is_down(
     simulation.end_fault(other_kill);
     // The barrier first waits for the debits that cannot reach node 1.
     simulation.run_until("the groups of node 3 are paired", SETTLE_TIMEOUT, |simulation| {
-        Ok((0..).zip(&pairs).all(|(group, pair)| pair.contains(&1) || simulation.find_pair(group).is_some()))
+        let is_paired = |(group, pair): (u32, &[u32; 2])| pair.contains(&1) || simulation.find_pair(group).is_some();
+        Ok(!waits_for_barrier || (0..).zip(&pairs).all(is_paired))
     })?;
     simulation.run_for(5 * SECOND)?;
     for node_id in [NODE_A, NODE_A + 2] {
@@ -614,11 +623,29 @@ fn lose_rack_while_node_is_down(
     simulation.end_fault(kill);
     simulation.end_fault(cut);
     simulation.run_for(3 * SECOND)?;
-    for (group, _) in (0..).zip(pairs).filter(|(_, pair)| pair.contains(&1)) {
-        assert!(simulation.recover_group(group, 1, None)?);
+    for (group, pair) in (0..).zip(pairs) {
+        if pair.contains(&1) {
+            assert!(simulation.recover_group(group, 1, None)?);
+        } else if !waits_for_barrier && simulation.find_pair(group).is_none() {
+            assert!(simulation.recover_group(group, 3, None)?);
+        }
     }
     wait_until_paired(simulation)?;
     simulation.run_for(3 * SECOND)
+}
+
+#[test]
+fn repair_is_complete_after_the_loss_of_a_rack_5_s_into_a_barrier_beside_a_dead_node() -> TestResult {
+    for seed in 0..3 {
+        let mut simulation = start_cluster(create_config(seed, 4, 4, 200.0))?;
+        lose_rack_around_barrier(&mut simulation, false, |_| Ok(()))?;
+        let plan = simulation.plan_channel_repair(RepairScope::UncheckedGroups)?.unwrap();
+        assert!(plan.channels.iter().all(|channel| channel.is_complete), "seed {seed}: {plan:?}");
+        simulation.execute_channel_repair(&plan, usize::MAX)?.unwrap();
+        assert!(simulation.plan_channel_repair(RepairScope::AllGroups)?.unwrap().channels.is_empty());
+        simulation.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

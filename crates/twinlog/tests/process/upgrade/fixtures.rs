@@ -121,7 +121,12 @@ impl Fixture {
 
     async fn finalize_upgrade(&self) {
         let output = self.cluster.require_success(Current, FINALIZE_COMMAND).await;
-        assert!(output.ends_with("to 7\n") || self.format_version == 7, "{output}");
+        let expected_output = match self.format_version {
+            7 => "the cluster already has format version 7\n".to_owned(),
+            4..=6 => "raised the format version from 6 to 7\n".to_owned(),
+            stored_version => format!("raised the format version from {stored_version} to 7\n"),
+        };
+        assert_eq!(output, expected_output);
         assert_eq!(self.cluster.wait_until_paired("").await["format_version"], 7);
     }
 
