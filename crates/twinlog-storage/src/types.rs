@@ -73,6 +73,8 @@ pub struct ScanQuery {
     pub key_prefix: Bytes,
     /// Leaves out the keys whose latest record is lost, instead of failing.
     pub allows_lost_keys: bool,
+    /// Leaves out the keys whose value is not a balance, unless they are written during the scan.
+    pub selects_only_balances: bool,
     /// `None` for the first page.
     pub position: Option<ScanPosition>,
     pub limits: ReadLimits,

@@ -88,6 +88,7 @@ fn draw_scan(random: &mut impl Rng, generation: u64, history: &History) -> ScanR
     ScanRequest {
         scope: 0,
         allow_lost_keys: false,
+        only_balances: false,
         group: 0,
         prefix: choose(random, &["", "", "key-1", "balance"]).into(),
         cursor: random.random_ratio(3, 4).then_some(ScanCursor { generation, next_offset, end_offset, catching_up }),

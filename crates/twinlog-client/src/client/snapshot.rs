@@ -5,16 +5,14 @@ use std::fmt;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use twinlog_proto::limits::{MAX_GET_KEYS, MAX_READ_RECORDS};
+use twinlog_proto::limits::MAX_GET_KEYS;
 
-use super::transfers::HoldTable;
+use super::transfers::{HoldTable, PAGE_RECORD_COUNT};
 use crate::{
-    Client, Error, ErrorCode, GetRequest, Hold, OutboxCredit, ReadReply, ReadRequest, Record, ScanReply, ScanScope,
-    SealReply, SealRequest, SystemRow,
+    Client, Error, ErrorCode, GetRequest, Hold, OutboxCredit, ReadReply, ReadRequest, Record, ScanReply, ScanRequest,
+    ScanScope, SealReply, SealRequest, SystemRow,
 };
 
-/// The groups whose pages are read at a time. This bounds the memory of replies.
-const CONCURRENT_PAGE_COUNT: usize = 32;
 /// The groups that have a small call at a time.
 const CONCURRENT_CALL_COUNT: usize = 512;
 
@@ -178,14 +176,34 @@ impl Client {
         key_prefix: impl Into<Bytes>,
         visit_records: impl FnMut(u32, Vec<Record>) -> Result<(), E>,
     ) -> Result<Snapshot<RecordFilter>, E> {
-        let (client, key_prefix) = (self.get_page_client(), &key_prefix.into());
+        self.visit_selection(ScanRequest { prefix: key_prefix.into(), ..ScanRequest::default() }, visit_records).await
+    }
+
+    /// Like [`Client::visit_snapshot`], but may omit the keys whose value is not a balance. Its time does not depend on
+    /// the number of receipts, whatever `key_prefix` is.
+    pub async fn visit_balance_snapshot<E: From<Error>>(
+        &self,
+        key_prefix: impl Into<Bytes>,
+        visit_records: impl FnMut(u32, Vec<Record>) -> Result<(), E>,
+    ) -> Result<Snapshot<RecordFilter>, E> {
+        let selection = ScanRequest { prefix: key_prefix.into(), only_balances: true, ..ScanRequest::default() };
+        self.visit_selection(selection, visit_records).await
+    }
+
+    async fn visit_selection<E: From<Error>>(
+        &self,
+        selection: ScanRequest,
+        visit_records: impl FnMut(u32, Vec<Record>) -> Result<(), E>,
+    ) -> Result<Snapshot<RecordFilter>, E> {
+        let (client, key_prefix) = (self.get_page_client(), &selection.prefix);
+        let page_concurrency = client.get_scan_concurrency();
         let visit_records = std::sync::Mutex::new(visit_records);
         let visit_records = &|group, records| visit_records.lock().expect("a panic ends the snapshot")(group, records);
         let group_count = client.get_metadata().groups.len() as u32;
         let readers =
             (0..group_count).map(|group| GroupReader::new(client.clone(), group, key_prefix.clone())).collect();
 
-        let readers = run_step(readers, CONCURRENT_PAGE_COUNT, |reader| reader.scan_keys(visit_records)).await?;
+        let readers = run_step(readers, page_concurrency, |reader| reader.scan_keys(&selection, visit_records)).await?;
         // The outcome of a credit that is debited from now on is in its destination's log after the scan.
         let mut readers = run_step(readers, CONCURRENT_CALL_COUNT, GroupReader::list_credits).await?;
         for source_group in 0..group_count {
@@ -195,7 +213,7 @@ impl Client {
         let readers = run_step(readers, CONCURRENT_CALL_COUNT, GroupReader::get_positions).await?;
         let logical_time = readers.iter().map(|reader| reader.logical_time).max().unwrap_or(0);
         let readers = run_step(readers, CONCURRENT_CALL_COUNT, |reader| reader.seal_group(logical_time)).await?;
-        let readers = run_step(readers, CONCURRENT_PAGE_COUNT, |reader| reader.apply_log(visit_records)).await?;
+        let readers = run_step(readers, page_concurrency, |reader| reader.apply_log(visit_records)).await?;
         Ok(Snapshot { logical_time, groups: finish_groups(readers) })
     }
 }
@@ -269,9 +287,10 @@ impl GroupReader {
 
     async fn scan_keys<E: From<Error>>(
         mut self,
+        selection: &ScanRequest,
         visit_records: &impl Fn(u32, Vec<Record>) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let (client, group, key_prefix) = (self.client.clone(), self.group, self.key_prefix.clone());
+        let (client, group) = (self.client.clone(), self.group);
         let visit_page = |page: ScanReply| {
             self.snapshot.records.observe_page(&page);
             self.snapshot.generation = page.header.unwrap_or_default().generation;
@@ -279,7 +298,9 @@ impl GroupReader {
             self.record_two_copy_offset(page.two_copy_offset);
             visit_records(group, self.apply_records(page.records))
         };
-        client.scan_group(group, ScanScope::Snapshot, key_prefix, visit_page).await?;
+        client
+            .scan_group(ScanRequest { group, scope: ScanScope::Snapshot.into(), ..selection.clone() }, visit_page)
+            .await?;
         Ok(self)
     }
 
@@ -325,7 +346,7 @@ impl GroupReader {
         let (group, generation) = (self.group, self.snapshot.generation);
         while self.snapshot.end_offset < self.sealed_end_offset {
             let from_offset = self.snapshot.end_offset;
-            let max_records = (self.sealed_end_offset - from_offset).min(MAX_READ_RECORDS as u64) as u32;
+            let max_records = (self.sealed_end_offset - from_offset).min(PAGE_RECORD_COUNT.into()) as u32;
             let request = ReadRequest { group, from_offset, max_records, generation, ..ReadRequest::default() };
             let ReadReply { mut records, two_copy_offset, .. } = self.client.read(request).await?;
             if records.is_empty() {

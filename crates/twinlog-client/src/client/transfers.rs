@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use twinlog_proto::limits::{MAX_READ_RECORDS, REJECTED_CREDIT_PREFIX};
+use twinlog_proto::limits::REJECTED_CREDIT_PREFIX;
 
 use crate::{
     AppendReply, AppendRequest, Client, Credit, Error, GetRequest, Hold, ListCreditsReply, ListCreditsRequest, NewHold,
@@ -13,6 +13,12 @@ use crate::{
 /// The open holds of one group, by ID.
 #[derive(Default)]
 pub(super) struct HoldTable(BTreeMap<Bytes, Hold>);
+
+/// A page takes the thread of a node's commits about 0.15 µs per record.
+pub(super) const PAGE_RECORD_COUNT: u32 = 4096;
+const MIN_SCAN_CONCURRENCY: usize = 32;
+/// Bounds the memory of replies.
+const MAX_SCAN_CONCURRENCY: usize = 1024;
 
 impl HoldTable {
     /// Opens or closes the hold of `record`, if it has one.
@@ -100,14 +106,16 @@ impl Client {
         Ok(holds.into_holds().next())
     }
 
-    /// Returns the open holds of `group` whose ID starts with `id_prefix`, in ID order. This scans the group.
+    /// Returns the open holds of `group` whose ID starts with `id_prefix`, in ID order.
     pub async fn list_holds(&self, group: u32, id_prefix: impl Into<Bytes>) -> Result<Vec<Hold>, Error> {
+        let scope = ScanScope::Holds.into();
+        let request = ScanRequest { group, prefix: id_prefix.into(), scope, ..ScanRequest::default() };
         let mut holds = HoldTable::default();
         let apply_page = |page: ScanReply| {
             page.records.iter().for_each(|record| holds.apply_record(record));
             Ok::<_, Error>(())
         };
-        self.scan_group(group, ScanScope::Holds, id_prefix.into(), apply_page).await?;
+        self.scan_group(request, apply_page).await?;
         Ok(holds.into_holds().collect())
     }
 
@@ -143,16 +151,18 @@ impl Client {
         Ok(list)
     }
 
+    /// Returns how many groups must be scanned at a time to use every node. A node works on two pages at a time.
+    pub fn get_scan_concurrency(&self) -> usize {
+        (2 * self.get_metadata().nodes.len()).clamp(MIN_SCAN_CONCURRENCY, MAX_SCAN_CONCURRENCY)
+    }
+
     /// Passes each page of a scan to `visit_page`.
     pub(super) async fn scan_group<E: From<Error>>(
         &self,
-        group: u32,
-        scope: ScanScope,
-        prefix: Bytes,
+        mut request: ScanRequest,
         mut visit_page: impl FnMut(ScanReply) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (scope, max_records) = (scope.into(), MAX_READ_RECORDS as u32);
-        let mut request = ScanRequest { group, prefix, scope, max_records, ..ScanRequest::default() };
+        request.max_records = PAGE_RECORD_COUNT;
         loop {
             let page = self.scan(request.clone()).await?;
             request.cursor = page.next_cursor;

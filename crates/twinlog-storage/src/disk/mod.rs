@@ -16,6 +16,7 @@ mod parity;
 pub(crate) mod read_retry;
 pub(crate) mod reserve_file;
 pub(crate) mod rewrite;
+pub(crate) mod scan_index;
 pub(crate) mod segment;
 pub(crate) mod segment_reader;
 pub(crate) mod tail_chain;
@@ -45,6 +46,7 @@ pub(crate) struct Disk {
     pub config: StorageConfig,
     pub key_hasher: KeyHasher,
     pub key_cache: KeyCache,
+    pub row_offsets: key_run::RowOffsetCache,
     pub open_files: open_files::OpenFiles,
     pub next_file_id: AtomicU64,
     /// The checksum seed of the next key run. Each process starts at a random value, because file IDs can recur.

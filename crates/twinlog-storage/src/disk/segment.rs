@@ -150,6 +150,10 @@ impl<'a, 'b> SegmentBuilder<'a, 'b> {
         }
     }
 
+    pub fn new_without_directory(writer: &'a mut DataWriter<'b>, expected_bytes: u64) -> Self {
+        Self { directory: None, ..Self::new(writer, expected_bytes) }
+    }
+
     pub fn push_entry(&mut self, entry: &Entry) -> io::Result<()> {
         self.push_summarized_entry(entry, summarize_entry(entry))
     }

@@ -43,6 +43,7 @@ struct Disk {
     undeletable_name: Option<String>,
     is_out_of_memory: bool,
     read_count: u64,
+    read_bytes: u64,
     /// The number of further changes that succeed.
     remaining_operation_count: Option<u64>,
 }
@@ -204,6 +205,11 @@ impl SimulatedFileSystem {
         lock(&self.disk).read_count
     }
 
+    /// Returns the total size of those reads.
+    pub fn get_read_bytes(&self) -> u64 {
+        lock(&self.disk).read_bytes
+    }
+
     /// Copies the files as a running process sees them.
     pub fn save_image(&self) -> DiskImage {
         let disk = lock(&self.disk);
@@ -313,6 +319,7 @@ impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         let disk = &mut *lock(&self.disk);
         disk.read_count += 1;
+        disk.read_bytes += buffer.len() as u64;
         if disk.is_out_of_memory {
             return Err(rustix::io::Errno::NOMEM.into());
         }

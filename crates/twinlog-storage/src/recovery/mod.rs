@@ -16,6 +16,7 @@ use bytes::Bytes;
 use self::replay::{Replay, ReplayResult};
 use crate::disk::key_cache::KeyCache;
 use crate::disk::key_run::KeyHasher;
+use crate::disk::key_run::RowOffsetCache;
 use crate::disk::manifest::{self, Manifest, WalStart};
 use crate::disk::node_file::NodeFile;
 use crate::disk::pacing::PacedDisk;
@@ -80,6 +81,7 @@ pub(crate) fn recover_directory(
         manifest_base,
         // No filter is loaded yet. A smaller cache would be copied after the first checkpoint, under load.
         key_cache: KeyCache::new(config.get_key_cache_bytes(0)),
+        row_offsets: RowOffsetCache::new(config.memory_budget_bytes / 64),
         config,
         key_hasher,
         open_files: Default::default(),

@@ -90,6 +90,8 @@ impl Context {
             tracing::info!(%version, "raising the format version");
             self.format_version = version;
             self.disk.node_file.raise_format_version(version);
+            // The new version can allow a rewrite, such as that for the scan index.
+            self.requests.add_rewrite_candidates(self.replicas.list_group_ids());
             // The manifest can restore the node file.
             self.requests.request_manifest();
             self.timers.request_poll();

@@ -152,10 +152,10 @@ pub(super) async fn verify_extent(
     let reader = ExtentReader::open(disk, extent)?;
     // A cached copy would hide corruption on the device.
     reader.evict_cache();
-    if let Some(run_position) = position.checked_sub(layout.segments.len()) {
-        return layout.runs[run_position].verify_paced(&reader, disk).await;
-    }
-    let result = scan_paced(disk, &layout.segments[position..=position], |_| Ok(())).await;
+    let Some(segment) = layout.iterate_all_segments().nth(position) else {
+        return layout.runs[position - layout.iterate_all_segments().count()].verify_paced(&reader, disk).await;
+    };
+    let result = scan_paced(disk, &[*segment], |_| Ok(())).await;
     // Old segments would push the key index out of the page cache.
     reader.evict_cache();
     result

@@ -85,7 +85,7 @@ fn scan_page_ends_early_when_its_lookups_are_slow() {
     let (disk, log) = create_disk(KEY_COUNT);
     // A simulated read takes 100 µs.
     for (scan_lookup_duration, expected_page_counts, max_read_count) in
-        [(Duration::from_millis(5), 40..=250, 150), (Duration::from_secs(60), 1..=1, 3000)]
+        [(Duration::from_millis(5), 4..=10, 150), (Duration::from_secs(60), 1..=1, 3000)]
     {
         let mut node = open_node(&disk, StorageConfig { scan_lookup_duration, ..create_config(1 << 20) });
         let mut scan = ModelScan::new("", ReadLimits { max_records: 16_384, max_bytes: 3 << 20 });

@@ -20,6 +20,7 @@ mod random_faults;
 mod read_errors;
 mod reads;
 mod recovery_memory;
+mod scan_index;
 mod scans;
 mod space;
 mod space_for_downloads;

@@ -120,7 +120,7 @@ impl ModelLog {
             for record in iterate_records(entry, 0) {
                 if record.is_tombstone {
                     model.latest_records.remove(&record.key);
-                } else if !record.key.is_empty() {
+                } else if !record.key.is_empty() && !record.attributes.is_system {
                     model.latest_records.insert(record.key.clone(), record.clone().into());
                 }
                 model.records.push(record);

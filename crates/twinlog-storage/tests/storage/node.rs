@@ -235,6 +235,8 @@ impl TestNode {
 
         let scan = ModelScan::new("", ReadLimits { max_records: 50, max_bytes: 5000 });
         assert_eq!(scan.run_to_end(self, group_id, model).unwrap(), expected.state.get_next_offset());
+        let scan = ModelScan::new("", ReadLimits { max_records: 50, max_bytes: 5000 }).select_only_balances();
+        assert_eq!(scan.run_to_end(self, group_id, model).unwrap(), expected.state.get_next_offset());
 
         for producer_id in expected.expired_producers {
             assert!(self.read_index(group_id, IndexKey::ExpiredProducer(producer_id)).unwrap().is_some());

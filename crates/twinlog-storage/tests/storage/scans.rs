@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use twinlog_consensus::GroupId;
+use twinlog_state_machine::ScanScope;
 use twinlog_storage::{
     Event, JobClass, JobResult, ReadLimits, Record, ScanPage, ScanQuery, SimulatedFileSystem, StorageError,
 };
@@ -27,10 +28,21 @@ impl ModelScan {
             scope: Default::default(),
             key_prefix: key_prefix.into(),
             allows_lost_keys: false,
+            selects_only_balances: false,
             position: None,
             limits,
         };
         Self { query, first_end_offset: None, last_offset: None, records: BTreeMap::new() }
+    }
+
+    pub fn select_only_balances(mut self) -> Self {
+        self.query.selects_only_balances = true;
+        self
+    }
+
+    pub fn select_scope(mut self, scope: ScanScope) -> Self {
+        self.query.scope = scope;
+        self
     }
 
     pub fn get_query(&self) -> ScanQuery {
@@ -65,12 +77,13 @@ impl ModelScan {
         }
         let mut expected_records = BTreeMap::new();
         for record in log.compute_state(log.get_last_index()).records.drain(..page.end_offset as usize) {
-            if !record.key.is_empty() && record.key.starts_with(&self.query.key_prefix) {
+            if record.matches_scan(self.query.scope, &self.query.key_prefix) {
                 expected_records.insert(record.key.clone(), record);
             }
         }
         for records in [&mut self.records, &mut expected_records] {
             records.retain(|_, record| !record.deletes_key(page.start_offset));
+            records.retain(|_, record| !(self.query.selects_only_balances && record.has_other_value_than_balance()));
         }
         assert_eq!(self.records, expected_records);
         true

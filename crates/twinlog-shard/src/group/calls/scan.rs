@@ -30,6 +30,7 @@ impl Group {
                 scope: request.scope(),
                 key_prefix: request.prefix,
                 allows_lost_keys: request.allow_lost_keys,
+                selects_only_balances: request.only_balances,
                 position,
                 limits,
             },

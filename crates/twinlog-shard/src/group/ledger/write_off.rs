@@ -51,6 +51,7 @@ impl Group {
             scope: ScanScope::Holds,
             key_prefix: Bytes::new(),
             allows_lost_keys: true,
+            selects_only_balances: false,
             position: Some(ScanPosition { next_offset, end_offset, is_catching_up: false }),
             limits: PAGE_LIMITS,
         };

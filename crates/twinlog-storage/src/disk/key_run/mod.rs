@@ -4,6 +4,7 @@ mod filter;
 mod format;
 mod page_reader;
 mod row;
+mod row_offsets;
 mod search;
 mod summary;
 #[cfg(test)]
@@ -18,7 +19,8 @@ use bytes::Bytes;
 pub(crate) use self::filter::KeyFilter;
 pub(crate) use self::format::Geometry;
 pub(crate) use self::row::{KeyHash, KeyHasher, KeyRow, ROW_BYTES, RowBatch, RowRef, Version, decode_row, put_row};
-pub(crate) use self::search::{find_rows, find_versions, find_versions_paced};
+pub(crate) use self::row_offsets::RowOffsetCache;
+pub(crate) use self::search::{find_rows, find_scanned_versions, find_versions, find_versions_paced};
 use self::summary::PageChecker;
 pub(crate) use self::summary::{Residency, ResidentSummaries, SummaryCost, SummaryLoader};
 pub(crate) use self::writer::{RunWriter, Tombstones};

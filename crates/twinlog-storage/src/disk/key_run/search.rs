@@ -3,8 +3,9 @@
 use bytes::Bytes;
 
 use super::page_reader::PageReader;
+use super::row_offsets::RowOffsets;
 use super::summary::PageChecker;
-use super::{KeyHash, KeyRun, Version};
+use super::{KeyHash, KeyRow, KeyRun, Version};
 use crate::disk::{Disk, ReadError, pacing::PacedDisk};
 
 /// The lookups between two points at which a paced job can be suspended.
@@ -36,16 +37,44 @@ fn search_runs(disk: &Disk, runs: &[KeyRun], hashes: &[KeyHash]) -> Result<(Vec<
         if indexes.is_empty() {
             continue;
         }
-        let pages = PageReader::open(disk, run, indexes.iter().map(|index| hashes[*index]))?;
-        let checker = PageChecker::new(disk, run);
-        let mut search =
-            RunSearch { pages, checker, run, page_number: None, page: Bytes::new(), page_rows: Vec::new() };
+        let mut search = RunSearch::start(disk, run, indexes.iter().map(|index| hashes[*index]), None)?;
         for index in indexes {
             rows[index] = search.find_row(hashes[index])?;
         }
         read_bytes += search.pages.get_read_bytes();
     }
     Ok((rows, read_bytes))
+}
+
+/// Returns the latest version of the key of each of `rows`, which are those of live records in offset order.
+pub(crate) fn find_scanned_versions(
+    disk: &Disk,
+    runs: &[KeyRun],
+    rows: &[KeyRow],
+) -> Result<Vec<Option<Version>>, ReadError> {
+    let mut sorted_indexes: Vec<usize> = (0..rows.len()).collect();
+    sorted_indexes.sort_unstable_by_key(|index| rows[*index].0);
+    let mut versions = vec![None; rows.len()];
+    for run in runs.iter().rev() {
+        let needs_search = |index: &usize| versions[*index].is_none() && run.may_contain(rows[*index].0);
+        let mut indexes: Vec<usize> = sorted_indexes.iter().copied().filter(needs_search).collect();
+        if indexes.is_empty() {
+            continue;
+        }
+        let mut offsets = disk.row_offsets.take_offsets(run.extent, rows[0].1.get_offset());
+        for index in indexes.extract_if(.., |index| offsets.contains_offset(rows[*index].1.get_offset())) {
+            versions[index] = Some(rows[index].1);
+        }
+        if !indexes.is_empty() {
+            let mut search =
+                RunSearch::start(disk, run, indexes.iter().map(|index| rows[*index].0), Some(&mut offsets))?;
+            for index in indexes {
+                versions[index] = search.find_row(rows[index].0)?.map(|row| row.version);
+            }
+        }
+        disk.row_offsets.return_offsets(offsets);
+    }
+    Ok(versions)
 }
 
 /// Like [`find_versions`], for a background job. `hashes` ascend, so that each batch reads other pages.
@@ -87,9 +116,22 @@ struct RunSearch<'a> {
     page_number: Option<u64>,
     page: Bytes,
     page_rows: Vec<PageRow>,
+    /// Gets the rows of each page that is read.
+    row_offsets: Option<&'a mut RowOffsets>,
 }
 
-impl RunSearch<'_> {
+impl<'a> RunSearch<'a> {
+    /// Starts to read the pages of `hashes`, which ascend.
+    fn start(
+        disk: &'a Disk,
+        run: &'a KeyRun,
+        hashes: impl Iterator<Item = KeyHash>,
+        row_offsets: Option<&'a mut RowOffsets>,
+    ) -> Result<Self, ReadError> {
+        let (pages, checker) = (PageReader::open(disk, run, hashes)?, PageChecker::new(disk, run));
+        Ok(Self { pages, checker, run, page_number: None, page: Bytes::new(), page_rows: Vec::new(), row_offsets })
+    }
+
     fn find_row(&mut self, hash: KeyHash) -> Result<Option<FoundRow>, ReadError> {
         // The hash can only be in `pages`, whose hashes lie in `low_hash..=high_hash`.
         let candidate_pages = self.run.find_candidate_pages(hash);
@@ -147,6 +189,9 @@ impl RunSearch<'_> {
         })?;
         self.checker.check_page(page_number, last_hash)?;
         self.page_number = Some(page_number);
+        if let Some(offsets) = &mut self.row_offsets {
+            self.page_rows.iter().for_each(|row| offsets.insert_row(row.version));
+        }
         Ok(())
     }
 

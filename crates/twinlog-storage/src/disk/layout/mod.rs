@@ -12,6 +12,7 @@ use self::losses::{Losses, LostOffsets};
 use super::data_file::{DataWriter, Extent};
 use super::key_run::{KeyHash, KeyRun, RowBatch, RunWriter};
 use super::pacing::PacedDisk;
+use super::scan_index::ScanIndex;
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder};
 use super::{Disk, ReadError, ReadFailure};
 use crate::collector::{EntryCollector, RecordCollector};
@@ -49,6 +50,8 @@ pub(crate) struct Layout {
     pub retired_runs: Vec<KeyRun>,
     /// The last index that `retired_runs` cover.
     pub retired_index: LogIndex,
+    /// From format version 7. It must be dropped if entries that it covers return after a loss.
+    pub scan_index: ScanIndex,
 }
 
 /// New segments and their key run, which continue a layout.
@@ -68,7 +71,23 @@ impl LayoutExtension {
 
 impl Layout {
     pub fn get_extents(&self) -> impl Iterator<Item = Extent> {
-        self.segments.iter().map(|segment| segment.extent).chain(self.runs.iter().map(|run| run.extent))
+        self.iterate_all_segments().map(|segment| segment.extent).chain(self.runs.iter().map(|run| run.extent))
+    }
+
+    /// Iterates over the segments of the log, and then over those of the scan index.
+    pub fn iterate_all_segments(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().chain(self.scan_index.iterate_segments())
+    }
+
+    /// Returns the size of the segments that the scan index does not cover.
+    pub fn count_scan_index_lag_bytes(&self) -> u64 {
+        let segments = &self.segments[self.find_segment_after(self.scan_index.last_index)..];
+        segments.iter().map(|segment| segment.extent.length).sum()
+    }
+
+    /// Drops the scan index, which starts its rebuild.
+    pub fn reset_scan_index(&mut self) {
+        self.scan_index = ScanIndex::default();
     }
 
     /// Iterates over the extents whose files must not be deleted.

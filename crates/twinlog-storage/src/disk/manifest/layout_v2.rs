@@ -9,6 +9,7 @@ use crate::disk::{
     key_run::{Geometry, KeyRun},
     layout::Layout,
     layout::losses::Losses,
+    scan_index::{OmittedKeys, OmittedPrefix, RecordList, ScanIndex},
     segment::{IdempotencyKeys, Segment},
 };
 use crate::{DecodeError, StoredVersion};
@@ -45,6 +46,8 @@ pub(super) struct LayoutV2 {
     corrupt_peer_id: Option<u32>,
     #[prost(uint64, optional, tag = "25")]
     corrupt_peer_offset: Option<u64>,
+    #[prost(message, optional, tag = "26")]
+    scan_index: Option<ScanIndexV7>,
 }
 
 impl From<&Layout> for LayoutV2 {
@@ -65,6 +68,7 @@ impl From<&Layout> for LayoutV2 {
             corrupt_peer_id: layout.peer_corruption.map(|(node_id, _)| node_id.0),
             corrupt_peer_offset: layout.peer_corruption.map(|(_, offset)| offset),
             corrupt_extents: layout.corrupt_extents.iter().copied().map(Into::into).collect(),
+            scan_index: (layout.scan_index.last_index > LogIndex(0)).then(|| (&layout.scan_index).into()),
         }
     }
 }
@@ -88,6 +92,82 @@ impl TryFrom<LayoutV2> for Layout {
             retired_index: LogIndex(stored.retired_index),
             peer_corruption: stored.corrupt_peer_id.map(NodeId).zip(stored.corrupt_peer_offset),
             corrupt_extents: stored.corrupt_extents.into_iter().map(Into::into).collect(),
+            scan_index: stored.scan_index.map(TryInto::try_into).transpose()?.unwrap_or_default(),
+        })
+    }
+}
+
+#[derive(Message)]
+struct ScanIndexV7 {
+    #[prost(uint64, tag = "1")]
+    last_index: u64,
+    #[prost(uint64, tag = "2")]
+    end_offset: u64,
+    #[prost(message, repeated, tag = "3")]
+    lists: Vec<RecordListV7>,
+    #[prost(message, repeated, tag = "4")]
+    omitted_prefixes: Vec<OmittedPrefixV7>,
+}
+
+#[derive(Message)]
+struct RecordListV7 {
+    #[prost(message, repeated, tag = "1")]
+    segments: Vec<SegmentV2>,
+    #[prost(uint64, tag = "2")]
+    merged_record_count: u64,
+}
+
+#[derive(Message)]
+struct OmittedPrefixV7 {
+    #[prost(bytes, tag = "1")]
+    bytes: Vec<u8>,
+    #[prost(uint64, tag = "2")]
+    start_offset: u64,
+    #[prost(uint64, tag = "3")]
+    end_offset: u64,
+    #[prost(bool, tag = "4")]
+    has_balances: bool,
+}
+
+impl From<&ScanIndex> for ScanIndexV7 {
+    fn from(index: &ScanIndex) -> Self {
+        let lists = index.lists.iter().map(|list| RecordListV7 {
+            segments: list.segments.iter().map(Into::into).collect(),
+            merged_record_count: list.merged_record_count,
+        });
+        let omitted_prefixes = index.omitted_keys.prefixes.iter().map(|prefix| OmittedPrefixV7 {
+            bytes: prefix.bytes.clone(),
+            start_offset: prefix.offsets.start,
+            end_offset: prefix.offsets.end,
+            has_balances: prefix.has_balances,
+        });
+        Self {
+            last_index: index.last_index.0,
+            end_offset: index.end_offset,
+            lists: lists.collect(),
+            omitted_prefixes: omitted_prefixes.collect(),
+        }
+    }
+}
+
+impl TryFrom<ScanIndexV7> for ScanIndex {
+    type Error = DecodeError;
+
+    fn try_from(stored: ScanIndexV7) -> Result<Self, DecodeError> {
+        let lists = Vec::from_iter(stored.lists.into_iter().map(|list| RecordList {
+            segments: list.segments.into_iter().map(Into::into).collect(),
+            merged_record_count: list.merged_record_count,
+        }));
+        let prefixes = stored.omitted_prefixes.into_iter().map(|prefix| OmittedPrefix {
+            bytes: prefix.bytes,
+            offsets: prefix.start_offset..prefix.end_offset,
+            has_balances: prefix.has_balances,
+        });
+        Ok(Self {
+            last_index: LogIndex(stored.last_index),
+            end_offset: stored.end_offset,
+            lists: lists.try_into().map_err(|_| DecodeError("a scan index has a wrong number of lists"))?,
+            omitted_keys: OmittedKeys { prefixes: prefixes.collect() },
         })
     }
 }

@@ -124,6 +124,8 @@ struct LayoutV1 {
     retired_runs: Vec<KeyRun>,
     #[serde(skip)]
     retired_index: LogIndex,
+    #[serde(skip)]
+    scan_index: crate::disk::scan_index::ScanIndex,
 }
 
 #[derive(Deserialize)]

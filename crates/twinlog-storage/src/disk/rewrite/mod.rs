@@ -5,7 +5,9 @@ pub(crate) mod splice;
 use std::{ops::ControlFlow, ops::Range, sync::Arc};
 
 use twinlog_consensus::{Entry, LogIndex};
-use twinlog_state_machine::{CommandEncoder, RowTarget, TrimPoint, compact_entry, get_entry_offsets, iterate_records};
+use twinlog_state_machine::{
+    CommandEncoder, RowTarget, ScanClass, TrimPoint, compact_entry, get_entry_offsets, iterate_records,
+};
 
 use self::splice::{RepairMethod, Replacement};
 use super::key_run::{KeyHash, KeyRow, KeyRun, RowBatch, Tombstones, Version, find_versions_paced};
@@ -15,6 +17,7 @@ use super::layout::losses::salvage::{Salvaged, salvage_segments};
 use super::layout::losses::{Losses, update_rows};
 use super::layout::{Layout, LayoutWriter};
 use super::read_retry::LossPolicy;
+use super::scan_index::{ScanIndex, extend_index, merge_list};
 use super::segment::{Scan, ScanStart, Segment, SegmentBuilder, read_segments, scan_paced, write_segments};
 use super::{JobError, ReadError, pacing::PacedDisk};
 
@@ -35,6 +38,10 @@ pub(crate) enum Task {
     },
     /// Adds the segments to the key index.
     IndexSegments(Range<usize>),
+    /// Adds the segments to the scan index.
+    ExtendScanIndex(Range<usize>),
+    /// Merges the segments at these positions of a list of the scan index. Also moves them out of a sparse file.
+    MergeScanList(ScanClass, Range<usize>),
     /// Frees the space of the former key index once every segment is verified, so that no salvage needs it.
     DropRetiredRuns,
     /// Rewrites the corrupt segments at `positions` without their unreadable blocks, which become lost ranges.
@@ -65,6 +72,7 @@ pub(crate) enum TaskOutput {
         indexed_index: LogIndex,
         run: Option<KeyRun>,
     },
+    ScanIndex(Box<ScanIndex>),
     VerifiedSegments,
     /// All segments of the layout after the replacement.
     Repaired(Arc<Replacement>, Vec<Segment>),
@@ -86,7 +94,14 @@ impl Task {
     pub fn get_input_bytes(&self, layout: &Layout) -> u64 {
         match self {
             Self::MergeRuns(positions) => layout.runs[positions.clone()].iter().map(|run| run.extent.length).sum(),
-            Self::MergeSegments(positions) | Self::Compact { positions, .. } | Self::IndexSegments(positions) => {
+            Self::MergeScanList(class, positions) => {
+                let segments = &layout.scan_index.get_list(*class).segments[positions.clone()];
+                segments.iter().map(|segment| segment.extent.length).sum()
+            }
+            Self::MergeSegments(positions)
+            | Self::Compact { positions, .. }
+            | Self::IndexSegments(positions)
+            | Self::ExtendScanIndex(positions) => {
                 layout.segments[positions.clone()].iter().map(|segment| segment.extent.length).sum()
             }
             Self::FillLostRange(_) | Self::Repair(_) | Self::UpdateLostRows | Self::DropRetiredRuns => 0,
@@ -105,7 +120,14 @@ impl Task {
 
     /// Returns whether the group's second copy, or calls to the group, wait for the task.
     pub fn is_repair(&self) -> bool {
-        !matches!(self, Self::MergeRuns(_) | Self::MergeSegments(_) | Self::Compact { .. })
+        !matches!(
+            self,
+            Self::MergeRuns(_)
+                | Self::MergeSegments(_)
+                | Self::Compact { .. }
+                | Self::ExtendScanIndex(_)
+                | Self::MergeScanList(..)
+        )
     }
 
     /// `trim_point` is that of the checkpoint at which `layout` ends.
@@ -175,6 +197,14 @@ impl Task {
                     .map_or(layout.last_index, |next| next.first_index.get_previous());
                 Ok(TaskOutput::Index { indexed_index, run: writer.runs.write_run(rows.sort_latest_rows()).await? })
             }
+            Self::ExtendScanIndex(positions) => {
+                let index = extend_index(&layout.scan_index, &layout.segments[positions], &mut writer.segments).await?;
+                Ok(TaskOutput::ScanIndex(index.into()))
+            }
+            Self::MergeScanList(class, positions) => {
+                let index = merge_list(&layout.scan_index, class, positions, &mut writer.segments).await?;
+                Ok(TaskOutput::ScanIndex(index.into()))
+            }
             Self::Salvage { positions, expired_producer_count, policy } => {
                 salvage_segments(layout, &positions, expired_producer_count, policy, trim_point, writer)
                     .await
@@ -219,7 +249,14 @@ impl TaskOutput {
                     current.dropped_tombstone_index =
                         current.dropped_tombstone_index.max(range.dropped_tombstone_index);
                     current.reference_index = current.reference_index.max(planned.last_index);
+                    if range.dropped_tombstone_index > current.scan_index.last_index {
+                        // No merge would drop the records that these tombstones have deleted.
+                        current.reset_scan_index();
+                    }
                 }
+            }
+            Self::ScanIndex(index) if current.scan_index == planned.scan_index && current.losses == planned.losses => {
+                current.scan_index = *index;
             }
             Self::Index { indexed_index, run }
                 if current.indexed_index == planned.indexed_index

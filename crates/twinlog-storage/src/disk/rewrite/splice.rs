@@ -143,6 +143,7 @@ impl Replacement {
             // The runs may lack the rows of the restored entries.
             current.reset_index();
             current.drop_retired_runs();
+            current.reset_scan_index();
         } else if self.method != RepairMethod::Uncompacted && !current.is_indexed() {
             // The part that is already indexed can name a record whose tombstone is now gone.
             current.reset_index();

@@ -13,6 +13,8 @@ use crate::{GroupLog, Metric, ProducerMemory, ReplicaHealth, Storage};
 pub struct LayoutTotals {
     segment_count: u64,
     segment_bytes: u64,
+    scan_index_bytes: u64,
+    scan_index_lag_bytes: u64,
     run_count: u64,
     run_bytes: u64,
     filter_bytes: u64,
@@ -27,6 +29,8 @@ impl LayoutTotals {
         let layout = &log.stored.layout;
         self.segment_count += layout.segments.len() as u64;
         self.segment_bytes += layout.segments.iter().map(|segment| segment.extent.length).sum::<u64>();
+        self.scan_index_bytes += layout.scan_index.count_bytes();
+        self.scan_index_lag_bytes += layout.count_scan_index_lag_bytes();
         self.run_count += layout.runs.len() as u64;
         for run in &layout.runs {
             let cost = run.estimate_summary_cost();
@@ -111,6 +115,8 @@ impl Storage {
             (Gauge, "storage_segments", totals.segment_count),
             (Gauge, "storage_segment_bytes", totals.segment_bytes),
             (Gauge, "storage_key_index_bytes", totals.run_bytes),
+            (Gauge, "storage_scan_index_bytes", totals.scan_index_bytes),
+            (Gauge, "storage_scan_index_lag_bytes", totals.scan_index_lag_bytes),
             (Gauge, "storage_available_bytes", self.context.space.get_available_bytes()),
             (Gauge, "storage_disk_full", pressure.is_disk_full.into()),
             (Gauge, "storage_damaged_groups", corrupt_group_count),

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex};
+use twinlog_core::ClusterVersion;
 use twinlog_state_machine::TrimPoint;
 
 use self::plans::{
     CompactionPass, MAX_MERGED_RUN_COUNT, is_worth_compacting, plan_compaction_step, plan_dead_row_drop,
     plan_forgotten_key_drop, plan_move, plan_pass, plan_recordless_pass, plan_run_merge, plan_run_rewrite,
-    plan_segment_merge, plan_speculative_pass, select_step,
+    plan_scan_index_task, plan_segment_merge, plan_speculative_pass, select_step,
 };
 use self::sparse_files::SparseFiles;
 use super::RETRY_DELAY;
@@ -273,6 +274,9 @@ impl Compactor {
                 task = plan_dead_row_drop(layout, context.space.get_unreserved_rewrite_bytes());
             }
             task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(fits_on_disk));
+            if task.is_none() && context.get_format_version() >= ClusterVersion::V7 {
+                task = plan_scan_index_task(layout, config).filter(fits_on_disk);
+            }
             let replica_count = context.replicas.get_logs().len();
             task = task.or_else(|| plan_segment_merge(layout, group_id, replica_count, config).filter(fits_on_disk));
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use twinlog_consensus::{GroupId, LogIndex};
-use twinlog_state_machine::TrimPoint;
+use twinlog_state_machine::{ScanClass, TrimPoint};
 
 use crate::disk::key_run::{KeyRun, Tombstones};
 use crate::disk::layout::Layout;
@@ -18,6 +18,11 @@ const MAX_ITEMS_PER_OFFSET: u64 = 2;
 /// Above the size of a usual row with a balance. A merge of larger rows that does not fit fails alone.
 const LARGE_ROW_BYTES: u64 = 80;
 const TRIMMED_PER_RETAINED_RECORD: u64 = 8;
+/// Bounds the superseded records that a scan reads for each one that it returns.
+const SCAN_LIST_GROWTH_FACTOR: u64 = 3;
+const MIN_MERGED_SCAN_SEGMENT_COUNT: usize = 8;
+/// The bytes of the log that a scan reads for each byte of the scan index.
+const SCAN_INDEX_LAG_FACTOR: u64 = 8;
 
 /// A compaction of one group, which takes several tasks if the trimmed range is large.
 #[derive(Clone, Copy)]
@@ -239,6 +244,27 @@ pub(super) fn plan_segment_merge(
     }
 }
 
+/// Merges a list of the scan index that has grown, or else extends the index once a scan would read much of the log.
+pub(super) fn plan_scan_index_task(layout: &Layout, config: &StorageConfig) -> Option<Task> {
+    let plan_merge = |class| {
+        let list = layout.scan_index.get_list(class);
+        let is_small = |segment: &&Segment| segment.extent.length < config.get_final_segment_bytes();
+        let (end, small_count) = (list.segments.len(), list.segments.iter().rev().take_while(is_small).count());
+        if list.count_records() > SCAN_LIST_GROWTH_FACTOR * list.merged_record_count {
+            return Some(Task::MergeScanList(class, 0..end));
+        }
+        (small_count >= MIN_MERGED_SCAN_SEGMENT_COUNT).then(|| Task::MergeScanList(class, end - small_count..end))
+    };
+    ScanClass::ALL.into_iter().find_map(plan_merge).or_else(|| {
+        // A larger step copies fewer versions of each balance.
+        let max_lag_bytes = (SCAN_INDEX_LAG_FACTOR * layout.scan_index.count_bytes())
+            .clamp(config.get_large_segment_bytes(), config.segment_bytes);
+        let start = layout.find_segment_after(layout.scan_index.last_index);
+        (layout.count_scan_index_lag_bytes() >= max_lag_bytes)
+            .then(|| Task::ExtendScanIndex(select_step(layout, start, config, |_| true)))
+    })
+}
+
 /// Moves extents out of mostly unused files, so that those can be deleted.
 pub(super) fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config: &StorageConfig) -> Option<Task> {
     if sparse_file_ids.is_empty() {
@@ -249,6 +275,12 @@ pub(super) fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config
     if let Some(start) = (0..segments.len()).find(|position| is_sparse(*position)) {
         let accepts = |position| is_sparse(position) && can_merge(layout, start, position);
         return Some(Task::MergeSegments(select_step(layout, start, config, accepts)));
+    }
+    for class in ScanClass::ALL {
+        let is_sparse = |segment: &Segment| sparse_file_ids.contains(&segment.extent.file_id);
+        if let Some(position) = layout.scan_index.get_list(class).segments.iter().position(is_sparse) {
+            return Some(Task::MergeScanList(class, position..position + 1));
+        }
     }
     let position = layout.runs.iter().position(|run| sparse_file_ids.contains(&run.extent.file_id))?;
     Some(Task::MergeRuns(position..position + 1))

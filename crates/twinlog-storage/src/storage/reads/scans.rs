@@ -5,7 +5,7 @@
 //! keyed records that were appended meanwhile, which replace every record that has been superseded.
 //!
 //! A page takes three steps, of which a later checkpoint voids none:
-//! 1. A job collects the last record of each key in a range of offsets.
+//! 1. A job collects the last record of each key in a range of offsets, from the scan index if that has all of them.
 //! 2. The shard drops those that the memtable supersedes. This is the point in time of the page.
 //! 3. A job drops those that the key runs of that time supersede. That can take one read per record, so the job ends
 //!    the page early if the reads are slow.
@@ -15,13 +15,16 @@ use std::ops::{ControlFlow, Range};
 
 use foldhash::fast::FixedState;
 use twinlog_consensus::{Entry, GroupId};
-use twinlog_state_machine::{ReplySize, TrimPoint, get_entry_offsets, iterate_records};
+use twinlog_state_machine::{
+    ReplySize, RowTarget, ScanClass, ScanScope, TrimPoint, get_entry_offsets, iterate_records,
+};
 
 use super::{ReadQueue, Request};
 use crate::codec::get_payload_bytes;
-use crate::disk::key_run::{KeyHash, KeyHasher, Version, find_versions};
+use crate::disk::key_run::{KeyHash, KeyHasher, KeyRow, Version, find_scanned_versions};
 use crate::disk::layout::Layout;
 use crate::disk::layout::losses::LostOffsets;
+use crate::disk::scan_index::ScanIndex;
 use crate::disk::segment::{Scan, ScanStart};
 use crate::disk::{Disk, ReadError};
 use crate::storage::context::Context;
@@ -224,6 +227,21 @@ impl ScanQuery {
     fn is_catching_up(&self) -> bool {
         self.position.is_some_and(|position| position.is_catching_up)
     }
+
+    fn selects_record(&self, record: &Record) -> bool {
+        // In the second phase, any record can replace a balance that the first has returned.
+        record.matches_scan(self.scope, &self.key_prefix)
+            && !(self.selects_only_balances && !self.is_catching_up() && record.has_other_value_than_balance())
+    }
+
+    /// Returns the end of the offsets from the query's position for which `index` can replace the log, if it can.
+    fn find_indexed_end_offset(&self, index: &ScanIndex) -> Option<u64> {
+        let from_offset = self.get_from_offset();
+        let omitted_offset = (self.scope != ScanScope::Holds)
+            .then(|| index.omitted_keys.find_next_offset(from_offset, &self.key_prefix, self.selects_only_balances));
+        let end_offset = omitted_offset.flatten().unwrap_or(index.end_offset);
+        (end_offset > from_offset && !self.is_catching_up()).then_some(end_offset)
+    }
 }
 
 impl ScanRead {
@@ -289,17 +307,19 @@ impl Candidates {
 
 /// Returns for each of `records` whether it is the latest of its key in `layout`.
 fn find_latest_flags(disk: &Disk, layout: &Layout, records: &[(KeyHash, Record)]) -> Result<Vec<bool>, ReadError> {
-    let mut hashes: Vec<KeyHash> = records.iter().map(|(hash, _)| *hash).collect();
-    // Sorted hashes share the pages of a run.
-    hashes.sort_unstable();
-    let versions = find_versions(disk, &layout.runs, &hashes)?;
-    let is_latest = |(hash, record): &(KeyHash, Record)| {
-        let indexed_version = versions[hashes.partition_point(|other| other < hash)];
+    let create_row = |(hash, Record { offset, attributes, .. }): &(KeyHash, Record)| -> KeyRow {
+        let offset = *offset;
+        let target =
+            if attributes.expires { RowTarget::ExpiringRecord { offset } } else { RowTarget::Record { offset } };
+        (*hash, Version::new(target))
+    };
+    let versions = find_scanned_versions(disk, &layout.runs, &Vec::from_iter(records.iter().map(create_row)))?;
+    let is_latest = |((hash, record), indexed_version): (&(KeyHash, Record), Option<Version>)| {
         let key = layout.losses.hash_key(record.get_index_key());
         let version = layout.resolve_version(disk, &key, *hash, indexed_version, TrimPoint::default());
         version.ok().flatten().and_then(Version::get_live_offset) == Some(record.offset)
     };
-    Ok(records.iter().map(is_latest).collect())
+    Ok(records.iter().zip(versions).map(is_latest).collect())
 }
 
 /// Collects [`Candidates`] within the limits of a page. It stops only after it has passed at least one offset.
@@ -337,14 +357,11 @@ impl<'a> CandidateCollector<'a> {
                 return Ok(());
             }
         };
-        let ReadLimits { max_records, max_bytes } = self.query.limits;
-        let scan = Scan {
-            start: ScanStart::Offset(self.next_offset),
-            expected_bytes: max_bytes.min(max_records.saturating_mul(TYPICAL_RECORD_BYTES)) as u64,
-            expected_end_offset: self.end_offset,
-        };
+        if let Some(end_offset) = self.query.find_indexed_end_offset(&layout.scan_index) {
+            return self.visit_index(disk, &layout.scan_index, end_offset.min(self.end_offset));
+        }
         let mut flow = ControlFlow::Continue(());
-        scan.visit_entries::<ReadError>(disk, &layout.segments, |entry| {
+        self.create_scan(self.end_offset).visit_entries::<ReadError>(disk, &layout.segments, |entry| {
             flow = self.push_entry(&entry);
             Ok(flow)
         })?;
@@ -352,6 +369,44 @@ impl<'a> CandidateCollector<'a> {
             // Compaction has dropped the remaining offsets.
             self.next_offset = segments_end_offset.min(self.end_offset);
         }
+        Ok(())
+    }
+
+    fn create_scan(&self, expected_end_offset: u64) -> Scan {
+        let ReadLimits { max_records, max_bytes } = self.query.limits;
+        let expected_bytes = max_bytes.min(max_records.saturating_mul(TYPICAL_RECORD_BYTES)) as u64;
+        Scan { start: ScanStart::Offset(self.next_offset), expected_bytes, expected_end_offset }
+    }
+
+    /// Collects records below `end_offset` from the lists of `index`. The page ends where the first list reaches a limit.
+    fn visit_index(&mut self, disk: &Disk, index: &ScanIndex, mut end_offset: u64) -> Result<(), ReadError> {
+        let (query, from_offset, mut records) = (self.query, self.next_offset, Vec::new());
+        for class in ScanClass::ALL.into_iter().filter(|class| class.can_match_scan(query.scope, &query.key_prefix)) {
+            let (max_record_count, mut examined_bytes) = (records.len().saturating_add(query.limits.max_records), 0);
+            self.create_scan(end_offset).visit_entries::<ReadError>(
+                disk,
+                &index.get_list(class).segments,
+                |entry| {
+                    let entry_end_offset = get_entry_offsets(&entry).map_or(0, |offsets| offsets.end);
+                    records.extend(iterate_records(&entry, from_offset).filter(|record| query.selects_record(record)));
+                    examined_bytes += get_payload_bytes(&entry);
+                    if entry_end_offset > from_offset
+                        && (records.len() >= max_record_count || examined_bytes >= MAX_EXAMINED_BYTES)
+                    {
+                        end_offset = end_offset.min(entry_end_offset);
+                    }
+                    Ok(if entry_end_offset >= end_offset { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+                },
+            )?;
+        }
+        records.sort_by_key(|record| record.offset);
+        for record in records.into_iter().take_while(|record| record.offset < end_offset) {
+            self.next_offset = record.offset;
+            if self.push_record(record).is_break() {
+                return Ok(());
+            }
+        }
+        self.next_offset = end_offset;
         Ok(())
     }
 
@@ -379,7 +434,7 @@ impl<'a> CandidateCollector<'a> {
     /// Breaks if the page has no capacity for `record`, or must not replace the previous one of its key.
     fn push_record(&mut self, record: Record) -> ControlFlow<()> {
         self.examined_record_count += 1;
-        if !record.matches_scan(self.query.scope, &self.query.key_prefix) {
+        if !self.query.selects_record(&record) {
             return ControlFlow::Continue(());
         }
         let hash = self.key_hasher.hash_index_key(record.get_index_key());

@@ -50,6 +50,10 @@ impl RepairManager {
                 context.update_layout(group_id, |layout| layout.runs[position].has_corrupt_summary = true);
                 context.counters.detected_corruption += 1;
             }
+        } else if layout.scan_index.contains_extent(error.extent) {
+            tracing::error!(%group_id, %error, "the scan index is damaged, and is rebuilt from the log");
+            context.update_layout(group_id, Layout::reset_scan_index);
+            context.counters.detected_corruption += 1;
         } else if layout.segments.iter().any(|segment| segment.extent == error.extent) {
             self.groups.entry(group_id).or_default().repair.has_corruption |= error.kind == ReadErrorKind::Corrupt;
             if layout.corrupt_extents.contains(&error.extent) {
@@ -74,7 +78,9 @@ fn mark_staged_corruption(context: &mut Context, fetcher: &mut RangeFetcher, gro
     let Ok(log) = context.replicas.get_log_mut(group_id) else { return };
     let has_extent = |layout: &Layout| layout.get_extents().any(|extent| extent == error.extent);
     let Some(staged) = log.stored.staged.as_mut().filter(|staged| has_extent(&staged.layout)) else { return };
-    if !has_extent(&log.stored.layout) {
+    if staged.layout.scan_index.contains_extent(error.extent) {
+        Arc::make_mut(staged).layout.reset_scan_index();
+    } else if !has_extent(&log.stored.layout) {
         tracing::error!(%group_id, %error, "a partly received snapshot is damaged, and is received again");
         fetcher.discard_snapshot(context, group_id);
     } else if staged.layout.runs.iter().any(|run| run.extent == error.extent) {

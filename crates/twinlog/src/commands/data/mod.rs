@@ -91,7 +91,8 @@ fn print_group_lines(
                 .await
                 .with_context(|| format!("the output is incomplete: cannot list group {group}"))
         };
-        let mut groups = stream::iter(select_groups(&client, group)).map(list_group).buffered(CONCURRENT_GROUP_COUNT);
+        let mut groups =
+            stream::iter(select_groups(&client, group)).map(list_group).buffered(client.get_scan_concurrency());
         let mut stdout = open_buffered_stdout();
         while let Some(lines) = groups.next().await {
             lines?.iter().try_for_each(|line| writeln!(stdout, "{line}")).map_err(convert_stdout_error)?;

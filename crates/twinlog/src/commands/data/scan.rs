@@ -126,9 +126,13 @@ impl<W: Write> Printer<'_, W> {
     async fn print_snapshot(&mut self, prefix: Bytes, is_summary: bool) -> anyhow::Result<()> {
         let read_snapshot = async || {
             let mut pages = PageSpool::new();
-            let snapshot =
-                self.client.visit_snapshot(prefix.clone(), |group, records| pages.write_page(group, records));
-            Ok((snapshot.await?, pages))
+            let write_page = |group, records| pages.write_page(group, records);
+            let snapshot = if is_summary {
+                self.client.visit_balance_snapshot(prefix.clone(), write_page).await?
+            } else {
+                self.client.visit_snapshot(prefix.clone(), write_page).await?
+            };
+            Ok((snapshot, pages))
         };
         let (snapshot, mut pages) = scan_with_retries(read_snapshot).await.context("cannot read the snapshot")?;
         let mut trial_balance = TrialBalance::default();

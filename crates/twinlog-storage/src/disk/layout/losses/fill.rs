@@ -67,6 +67,7 @@ impl Filled {
         }
         current.replace_segments(self.positions, self.segments);
         current.losses = self.losses;
+        current.reset_scan_index();
         if let Some(compaction) = self.compaction {
             current.compacted_index = current.compacted_index.max(self.last_index);
             current.reference_index = current.reference_index.max(compaction.reference_index);
