@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rand::{Rng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_proto::{format::ClusterVersion, v1::RetentionPolicy};
 use twinlog_shard::ShardConfig;
 use twinlog_storage::StorageConfig;
@@ -65,6 +65,8 @@ pub struct SimulationConfig {
     /// The least time between two record writes of a node that wait for the call spacing, as in a large cluster.
     pub min_call_spacing: Duration,
     pub relay_count: u32,
+    /// Whether a random schedule makes a node slow before most of its faults.
+    pub has_slow_nodes: bool,
 }
 
 impl SimulationConfig {
@@ -101,6 +103,7 @@ impl SimulationConfig {
             min_claim_timeout: Duration::ZERO,
             min_call_spacing: Duration::ZERO,
             relay_count: 0,
+            has_slow_nodes: false,
         }
     }
 
@@ -143,6 +146,21 @@ impl SimulationConfig {
             config.format_version = ClusterVersion::OLDEST;
         }
         config
+    }
+
+    /// Adds the nodes and the format version that a bypass needs. Three seeds in four get transfers.
+    pub(crate) fn add_slow_nodes(&mut self) {
+        let random = &mut SmallRng::seed_from_u64(self.seed.rotate_left(8));
+        (self.has_slow_nodes, self.shard.bypass_slow_nodes) = (true, true);
+        self.node_count = self.node_count.max(choose(random, &[4, 6, 6]));
+        self.group_count = self.group_count.max(self.node_count / 2 + 1);
+        self.request_rate = self.request_rate.max(60.0);
+        self.format_version = ClusterVersion::NEWEST;
+        // This repeats the draw for the added nodes.
+        self.draw_disk_capacity();
+        if random.random_ratio(3, 4) {
+            self.draw_transfer_load();
+        }
     }
 }
 

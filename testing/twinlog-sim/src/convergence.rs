@@ -145,6 +145,12 @@ impl Simulation {
         })
     }
 
+    /// Returns the number of leaders in a bypass epoch.
+    pub fn count_bypassing_groups(&self) -> usize {
+        let replicas = (0..self.config.group_count).flat_map(|group| self.list_replicas(group));
+        replicas.filter(|(_, replica)| replica.is_bypassing_peer()).count()
+    }
+
     pub(crate) fn has_storage(&self, replica_id: ReplicaId) -> bool {
         self.nodes[replica_id.node_id.0 as usize].storage_id == replica_id.storage_id
     }

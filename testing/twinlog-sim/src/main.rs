@@ -15,7 +15,7 @@ use clap::{Parser, Subcommand};
 use tracing::Level;
 use twinlog_sim::{
     BenchmarkOptions, Statistics, run_backup_seed, run_benchmark, run_consumer_seed, run_history_seed, run_rejoin_seed,
-    run_seed, run_transfer_seed,
+    run_seed, run_slow_node_seed, run_transfer_seed,
 };
 
 #[global_allocator]
@@ -49,6 +49,9 @@ struct Arguments {
     /// Inject only faults of the network and the witness, and require that each group serves in a witness outage
     #[arg(long, conflicts_with = "transfers")]
     rejoin: bool,
+    /// Make nodes slow, so that the other faults strike while commits bypass them
+    #[arg(long, conflicts_with = "transfers")]
+    slow_nodes: bool,
     /// The number of seeds that run in parallel [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -121,6 +124,8 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
             run_history_seed(seed)
         } else if arguments.rejoin {
             run_rejoin_seed(seed)
+        } else if arguments.slow_nodes {
+            run_slow_node_seed(seed)
         } else if arguments.backup {
             run_backup_seed(seed)
         } else if arguments.transfers {

@@ -17,6 +17,9 @@ use crate::{
     violation::violation,
 };
 
+/// The longest wait for the bypass of a slow node. Other faults can prevent it.
+const SLOW_NODE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The result of a seed without a violation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunSummary {
@@ -128,6 +131,11 @@ pub fn run_history_seed(seed: u64) -> Result<RunSummary, Violation> {
     })
 }
 
+/// Like [`run_transfer_seed`], with faults that strike while commits bypass a slow node. Every fourth seed has a backup.
+pub fn run_slow_node_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_panic(|| run_schedule(seed, SimulationConfig::add_slow_nodes, (seed / 12).is_multiple_of(4)))
+}
+
 pub(crate) fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
@@ -141,7 +149,10 @@ fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig), has_backup: b
     let mut config = SimulationConfig::draw(seed, &mut random);
     config.draw_disk_capacity();
     edit_config(&mut config);
-    let actions = draw_actions(seed, &mut random);
+    let mut actions = draw_actions(seed, &mut random);
+    if config.has_slow_nodes && !actions.contains(&Action::FlipBit) {
+        actions.push(Action::Wipe);
+    }
     tracing::info!(?config, ?actions, "the simulation starts");
     let time_scale = Duration::from_millis(choose(&mut random, &[150, 600, 1500]));
     let mut schedule = Schedule { simulation: Simulation::start(config)?, random, time_scale };
@@ -160,6 +171,9 @@ fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig), has_backup: b
     let read_error_index = read_error_random.random_range(0..action_count * 4);
     let mut stall_end_time = Duration::ZERO;
     for action_index in 0..action_count {
+        if schedule.simulation.config.has_slow_nodes {
+            schedule.slow_down_node()?;
+        }
         schedule.wait()?;
         if action_index == finalization_index && schedule.simulation.config.format_version < ClusterVersion::NEWEST {
             schedule.simulation.finalize_upgrade()?;
@@ -246,6 +260,24 @@ impl Schedule {
                 return self.simulation.run_for(self.simulation.config.network_latency.mul_f64(latency_count));
             }
         }
+        Ok(())
+    }
+
+    /// Before every second action, makes the disk or the links of a node slow, and waits until a bypass starts or ends.
+    fn slow_down_node(&mut self) -> Result<(), Violation> {
+        if self.random.random() {
+            return Ok(());
+        }
+        let node_id = self.random.random_range(0..self.simulation.config.node_count);
+        let delay = Duration::from_millis(choose(&mut self.random, &[20, 40, 150]));
+        let link_delay = Fault::Delay { from: Target::Node(node_id), to: Target::AllNodes, delay };
+        let fault = choose(&mut self.random, &[Fault::SlowDisk { node_id, delay }, link_delay]);
+        self.simulation.inject_fault(fault, Duration::from_millis(choose(&mut self.random, &[1000, 3000, 8000])));
+        let (group_count, deadline) =
+            (self.simulation.count_bypassing_groups(), self.simulation.now + SLOW_NODE_TIMEOUT);
+        while self.simulation.count_bypassing_groups() == group_count && self.simulation.run_next_event(deadline)? {}
+        let is_bypassing = self.simulation.count_bypassing_groups() > 0;
+        self.simulation.statistics.add_count("actions_during_a_bypass", is_bypassing.into());
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId, TailBinding, TailId, TailKey};
+use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId, TailId, TailKey};
 use twinlog_proto::v1::Record;
 use twinlog_proto::v1::{AppendRequest, call::Request};
 use twinlog_state_machine::{Command, CommandHeader, ProducerId, iterate_records};
@@ -232,7 +232,7 @@ impl GroupModel {
     /// Checks that the first commit of an entry of a tail epoch follows its flush on the holder (T2).
     fn check_tail_durability(&self, entry_id: EntryId, log: &GroupLog) -> Result<(), Violation> {
         let run = log.get_summary().get_runs().iter().rfind(|run| run.first_index <= entry_id.index);
-        let Some(TailBinding::Holder(holder)) = run.map(|run| run.start.tail) else { return Ok(()) };
+        let Some(holder) = run.and_then(|run| run.start.tail.get_holder()) else { return Ok(()) };
         let tail_id = TailId { generation: entry_id.generation, epoch: entry_id.epoch };
         let durable_end = self.durable_tail_ends.get(&(holder.node_id, tail_id));
         require!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinlog_consensus::Generation;
+use twinlog_consensus::{EntryPayload, Generation, TailBinding};
 use twinlog_proto::v1::{
     AppendReply, AppendRequest, Error, ErrorCode, GetReply, GetRequest, ReadReply, ReadRequest, Record, call::Request,
     call_reply::Result as CallResult,
@@ -13,7 +13,7 @@ use super::idempotency::KeyBounds;
 use super::key_history::{check_key_history, find_offset_at_time};
 use super::scan::{check_scan, is_cursor_out_of_range};
 use super::transfer_model::SystemKey;
-use super::{Checker, GroupModel, History, Operation, OperationId, history::Refusal};
+use super::{Checker, EntryId, GroupModel, History, Operation, OperationId, history::Refusal};
 use crate::{
     Violation,
     violation::{require, violation},
@@ -132,7 +132,8 @@ fn check_success(
             // A paired subterm reports one copy until the register names the pair, and needs no probe (R7).
             let is_paired = reply.copies == 2 || count_copies(group, history, reply.first_offset) > 1;
             // A repeat of a solo entry commits nothing, and the peer's echo proves the leadership for it (R8).
-            let is_confirmed_by_peer = reply.deduplicated && contact.is_leader_paired;
+            let is_confirmed_by_peer = (reply.deduplicated && contact.is_leader_paired)
+                || is_in_bypass_epoch(group, history, reply.first_offset, reply.deduplicated);
             let is_connected = if is_paired || is_confirmed_by_peer { has_contact } else { has_witness_contact };
             require!(is_connected, Isolation, "the node had no contact since the write arrived");
             check_append(group, history, request, reply)
@@ -191,6 +192,18 @@ pub(super) fn count_copies(group: &GroupModel, history: &History, offset: u64) -
     index
         .and_then(|index| group.proposals.get(&history.entry_ids[index - 1]))
         .map_or(0, |entry| entry.durable_node_ids.len())
+}
+
+/// Returns whether the peer's echo can have confirmed the record at `offset` (B2): in a bypass epoch that has logged it, or for
+/// a repeat in the newest epoch.
+fn is_in_bypass_epoch(group: &GroupModel, history: &History, offset: u64, is_repeat: bool) -> bool {
+    let index = history.append_indexes.range(..=offset).next_back().map(|(_, index)| index.0 as usize);
+    let entry_ids = [index.map(|index| &history.entry_ids[index - 1]), history.entry_ids.last().filter(|_| is_repeat)];
+    entry_ids.into_iter().flatten().any(|id| {
+        let is_earlier = |other: &EntryId| (other.generation, other.epoch) < (id.generation, id.epoch);
+        let first_entry = &group.proposals[&history.entry_ids[history.entry_ids.partition_point(is_earlier)]].entry;
+        matches!(&first_entry.payload, EntryPayload::EpochStart(start) if matches!(start.tail, TailBinding::Bypass { .. }))
+    })
 }
 
 fn check_append(
