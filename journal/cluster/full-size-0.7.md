@@ -68,3 +68,7 @@ What this shows:
 
 For the next run: node machines leave the step `bench` at the end of the last fault, so a `pack` that follows at once lacks the logs of the catch-up. Call it as a step of its own.
 The samples of the witness machines were missing for the same reason. The cluster took 3 minutes to start, and each run 3.5 to 4.5.
+
+## The second series (3faf27e7)
+
+**Questions.** Does the corrected pacer pair 600 nodes in time, also with transfers on saturated machines? What does the quiet takeover leave of the worst second? And what fails at 1,950 nodes, where this design has not run?

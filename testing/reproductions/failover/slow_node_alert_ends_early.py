@@ -28,6 +28,7 @@ def send_payments(stub, deadline):
 
 
 flags = ["--set", "controller.max_moves=1", "--set", "controller.poll_interval=15s"] if IS_CONTROL else []
+flags += ["--set", "controller.slow_node_timeout=0s"]
 with OperatorCluster(node_count=NODE_COUNT, node_flags=flags) as cluster:
     cluster.start_cluster(GROUP_COUNT)
     for node_id in range(NODE_COUNT):

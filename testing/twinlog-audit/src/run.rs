@@ -58,9 +58,12 @@ pub async fn record_local_run(
 ) -> anyhow::Result<History> {
     let recorder = Arc::new(Recorder::new());
     let cluster = LocalCluster::new(&local.program, directory, recorder.clone());
-    let has_corruption = local.scenarios.contains(&Scenario::Corruption);
-    let settings =
-        local.settings.iter().map(String::as_str).chain(has_corruption.then_some("storage.scrub_interval=1s"));
+    let scenario_settings = local.scenarios.iter().filter_map(|scenario| match scenario {
+        Scenario::Corruption => Some("storage.scrub_interval=1s"),
+        Scenario::SlowNode => Some("controller.slow_node_timeout=5s"),
+        _ => None,
+    });
+    let settings = local.settings.iter().map(String::as_str).chain(scenario_settings);
     let settings: String = settings.map(|setting| format!(" --set {setting}")).collect();
     let relays = if local.scenarios.contains(&Scenario::RelayOutage) { "--witness-relays 2" } else { "" };
     let tls = if local.uses_tls { "--tls" } else { "" };

@@ -43,6 +43,9 @@ pub struct ControllerConfig {
     /// How long a node must be unable to work before its replicas are rebuilt elsewhere in its rack.
     #[serde(with = "humantime_serde")]
     pub dead_node_timeout: Duration,
+    /// How long a node must be slow before its replicas move elsewhere in its rack.
+    #[serde(with = "humantime_serde")]
+    pub slow_node_timeout: Duration,
     /// How long a rack must be down before its groups get their second copy in the other rack.
     #[serde(with = "humantime_serde")]
     pub lost_rack_timeout: Duration,
@@ -58,9 +61,15 @@ pub struct ControllerConfig {
 impl Default for ControllerConfig {
     fn default() -> Self {
         let MoveLimits { max_moves_per_node, max_moves } = MoveLimits::default();
-        let (dead_node_timeout, poll_interval) = (Duration::from_secs(15 * 60), Duration::from_secs(5));
-        let lost_rack_timeout = Duration::from_secs(4 * 3600);
-        Self { enabled: true, dead_node_timeout, lost_rack_timeout, poll_interval, max_moves_per_node, max_moves }
+        Self {
+            enabled: true,
+            dead_node_timeout: Duration::from_secs(15 * 60),
+            slow_node_timeout: Duration::from_secs(10 * 60),
+            lost_rack_timeout: Duration::from_secs(4 * 3600),
+            poll_interval: Duration::from_secs(5),
+            max_moves_per_node,
+            max_moves,
+        }
     }
 }
 
@@ -158,7 +167,7 @@ async fn run_round(
     report_slow_nodes(BTreeSet::from_iter(slow_node_ids.iter().chain(emptied_node_ids)).len());
     nodes.retain(|node| slow_node_ids.contains(&node.node_id));
     let slow_reports = editor.admin.request_reports(metadata.cluster_id, &nodes, &Default::default()).await;
-    let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, &failed_node_ids, now, timeout);
+    let slow_nodes = detectors.slow_nodes.record_poll(&racks, &slow_reports, &failed_node_ids, now, config);
 
     // An edit that reverses a move can leave a member outside the placement.
     let has_work = detectors.metadata_version.is_some_and(|version| version != metadata.version)

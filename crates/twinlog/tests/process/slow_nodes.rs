@@ -26,6 +26,7 @@ async fn check_evacuation(fault: &str, expected_stage: SlowStage) {
     // The timeouts keep a busy machine from turning the slow node into a failed one.
     let settings = [
         "controller.poll_interval=2s",
+        "controller.slow_node_timeout=2s",
         "shard.fence_timeout=5s",
         "shard.campaign_timeout=10s",
         "shard.disk_stall_timeout=10s",
