@@ -23,6 +23,7 @@ from model import (
     evaluate_append,
     get_row,
     get_state_key,
+    is_balance,
     is_deletion,
     is_same_record,
     remove_leader_fields,
@@ -201,10 +202,12 @@ def format_record(record, max_length=250):
 
 @functools.cache
 def read_paired_epochs(directory, node, group):
-    """Returns the epochs in which the log of node shows a rejoin of group. None stands for a shared line, which omits the epoch."""
+    """Returns the epochs in which the log of node shows a rejoin or a bypass of group. None stands for a shared line, which omits the epoch."""
     epochs = set()
     for line in (Path(directory) / f"node-{node}.log").read_text(errors="replace").splitlines():
-        if match := re.search(r'event="rejoined".* count=(\d+).*epoch (\d+)\.(\d+).*groups="([^"]*)"', line):
+        if match := re.search(
+            r'event="(?:rejoined|bypassed)".* count=(\d+).*epoch (\d+)\.(\d+).*groups="([^"]*)"', line
+        ):
             if any(int(part.split("-")[0]) <= group <= int(part.split("-")[-1]) for part in match[4].split(",")):
                 epochs.add((int(match[2]), int(match[3])) if match[1] == "1" else None)
     return epochs
@@ -335,7 +338,10 @@ class LogChecker:
 
     def list_outcomes(self, request, offset, start, end):
         # A forced recovery can append an entry from a tail that no read has shown in its own generation.
-        generation = request.generation or self.generation
+        log, timestamp = self, offset in self.records and self.records[offset].timestamp
+        while timestamp and log.parent and timestamp < log.generation and offset < log.end.get_upper(0):
+            log = log.parent
+        generation = request.generation or log.generation
         return [
             evaluate_append(
                 request, offset, lambda key: self.get_latest(key, offset, trim_point), generation, self.records
@@ -1394,7 +1400,12 @@ class LogChecker:
             )
             if last.end_offset and last.logical_time < self.logical_times[last.end_offset - 1]:
                 self.report("wrong_scan", "a record exceeds logical_time", pages[-1])
-            expected = {get_state_key(record): record.offset for record in latest if record is not None}
+            expected = {
+                get_state_key(record): record.offset
+                for record in latest
+                if record is not None
+                and not (request.only_balances and record.key and record.key not in got and not is_balance(record))
+            }
             omitted = {
                 key: offset for key, offset in expected.items() if key not in got and first.request.allow_lost_keys
             }
@@ -1806,10 +1817,16 @@ class HistoryChecker:
                 event["start"] < attempt.start
                 and attempt.end < event["end"]
                 and attempt.kind in event["kinds"]
-                and getattr(attempt.request, "min_copies", 0) < 2
+                and (getattr(attempt.request, "min_copies", 0) < 2 or event["variant"] == "bypass_none")
             ):
                 failed = failures[attempt.request.group, attempt.kind]
-                if attempt.code in ("UNAVAILABLE", "DEADLINE_EXCEEDED", "DISK_FULL", "OVERLOADED"):
+                if attempt.code in (
+                    "UNAVAILABLE",
+                    "DEADLINE_EXCEEDED",
+                    "DISK_FULL",
+                    "OVERLOADED",
+                    "INSUFFICIENT_COPIES",
+                ):
                     failed.append(attempt)
                     is_client_failure = attempt.transport == "client" and (
                         attempt.end - attempt.start > 2 or attempt.code == "DISK_FULL"
@@ -1874,7 +1891,14 @@ class HistoryChecker:
                 self.check_availability(event)
             if (
                 event["kind"]
-                in ("unexpected_exit", "not_restored", "bad_log_line", "divergent_replicas", "failed_repair")
+                in (
+                    "unexpected_exit",
+                    "not_restored",
+                    "needless_recovery",
+                    "bad_log_line",
+                    "divergent_replicas",
+                    "failed_repair",
+                )
                 or event.get("lost_records")
                 and event["end"] < self.loss_time
             ):

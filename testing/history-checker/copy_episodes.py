@@ -1,8 +1,6 @@
-"""The episodes of run.py that aim faults at a second copy in transit: a paced catch-up, a rebuild, a tail or a slow node."""
+"""The episodes of run.py that aim faults at a second copy in transit: a paced catch-up, a rebuild or a tail."""
 
 import contextlib
-import signal
-import threading
 import time
 
 from support import wait_until
@@ -62,18 +60,6 @@ class CopyEpisodes:
             delay = {"inbound": {"delay_ms": self.random.choice([10, 60, 400]), "jitter_ms": 40}}
             rule = {"remotes": self.relay_addresses[: self.random.choice([1, 2])], **(cut if "cut" in kind else delay)}
             self.hold_rules(kind, [(name, "links", rule) for name in node_names], duration_s)
-
-    def starve_node(self, node, duration_s):
-        """Takes most of the CPU time from node, in pauses that are mostly shorter than the failure detector's timeouts."""
-        start, pause_s = time.monotonic(), self.random.choice([0.01, 0.03, 0.06])
-        for name in self.acquire_names([f"node-{node}"]):
-            while time.monotonic() < start + duration_s:
-                self.processes[name].send_signal(signal.SIGSTOP)
-                time.sleep(pause_s * self.random.uniform(0.5, 1.5))
-                self.processes[name].send_signal(signal.SIGCONT)
-                time.sleep(pause_s / 3)
-            self.held_names.discard(name)
-        self.log_event("starve", start, node=node, pause_s=pause_s)
 
     def run_relays(self):
         """Keeps one rack on one copy, and injects faults into the paths of its reads. The peers can take over from the tails."""
@@ -161,24 +147,6 @@ class CopyEpisodes:
             time.sleep(3)
         self.start_nodes([node])
         self.recover_if_needed(holders or [node])
-
-    def run_slow(self):
-        """Keeps one node slow, and meanwhile injects faults into it, its leaders and their holders."""
-        node, variant = self.random.choice(self.node_ids), self.random.choice(["disk", "disk", "link", "cpu"])
-        others, delay_ms = [other for other in self.node_ids if other != node], self.random.choice([15, 40, 120])
-        rules = {
-            "disk": [(f"node-{node}", "disk", {"flush_delay_ms": delay_ms})],
-            "link": self.create_link_rules([node], others, {"delay_ms": delay_ms // 3, "jitter_ms": 10}),
-            "cpu": [],
-        }[variant]
-        thread = threading.Thread(target=self.starve_node, args=[node, 15 * (variant == "cpu")])
-        with self.keep_rules("slow_" + variant, rules, node=node):
-            thread.start()
-            time.sleep(4)
-            self.log_event("slow_state", bypassed=sum(self.read_metric(other, "groups_bypassing") for other in others))
-            kinds = self.random.choice([SHORT_FAULTS, ["kill", "pause", "reboot"], self.draw_faults()])
-            self.run_faults(kinds, 10, max_duration_s=3)
-            thread.join()
 
     def run_leader_rack(self):
         self.run_faults(["set_leader_rack"] * 3 + ["cut_racks", "cut_racks_one_way", "move_group"] + SHORT_FAULTS, 15)

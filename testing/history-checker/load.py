@@ -700,6 +700,7 @@ class Group:
             max_records=0 if is_final else RANDOM.choice([0, 10, 100, 400]),
             max_bytes=RANDOM.choice([0, 0, 20000]),
             allow_lost_keys=is_final or draw_chance(0.3),
+            only_balances=not is_final and draw_chance(0.5),
         )
         request.scope = (
             pb.SCAN_SCOPE_SNAPSHOT

@@ -27,6 +27,10 @@ def get_state_key(record):
     return record.key or None
 
 
+def is_balance(record):
+    return bool(BALANCE_PATTERN.fullmatch(record.value))
+
+
 def is_deletion(record):
     return record.tombstone or get_row(record) in ("closed_hold", "expired_hold")
 

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from support import TWINLOG, ProcessCluster, create_stub, find_binary, get_error_name, grpc, log_pb2, wait_until
 
+from bypass_episodes import BypassEpisodes
 from copy_episodes import RELAY_FAULTS, CopyEpisodes
 
 SEED, DURATION_S, EPISODES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
@@ -88,8 +89,8 @@ class NotRestored(Exception):
     pass
 
 
-class FaultCluster(CopyEpisodes, ProcessCluster):
-    random, copy_age_s = RANDOM, COPY_AGE_S
+class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
+    random, copy_age_s, store_names = RANDOM, COPY_AGE_S, STORE_NAMES
 
     def __init__(self):
         super().__init__(int(os.environ.get("NODE_COUNT", RANDOM.choice([2, 4, 4, 4, 6, 6]))))
@@ -700,12 +701,15 @@ class FaultCluster(CopyEpisodes, ProcessCluster):
             self.log_event("unavailable", groups=self.status["unavailable_groups"])
             groups_by_node = {}
             for group in (entry["group"] for entry in self.status["unavailable_groups"]):
-                keep_node = next(
-                    (node for node in placements[group] if node % 2 != lost_nodes[0] % 2), placements[group][0]
-                )
-                plan = self.run_command(
-                    "cluster", "recover", "--group", group, "--keep-node", keep_node, "--dry-run"
-                ).stdout
+                # In an unfinished move, the placed node can be a learner without entries.
+                nodes = sorted(self.node_ids, key=lambda node: (node in lost_nodes, node not in placements[group]))
+                for keep_node in sorted(nodes, key=lambda node: node % 2 == lost_nodes[0] % 2):
+                    result = self.run_command(
+                        "cluster", "recover", "--group", group, "--keep-node", keep_node, "--dry-run"
+                    )
+                    if "has no entries" not in result.stderr:
+                        break
+                plan = result.stdout
                 if (match := re.search(r"node (\d+) has a better log", plan)) and int(
                     match[1]
                 ) not in lost_nodes:  # A restarted survivor whose holder is lost (G31).
