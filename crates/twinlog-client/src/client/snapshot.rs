@@ -5,6 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::MAX_GET_KEYS;
 
 use super::transfers::{HoldTable, PAGE_RECORD_COUNT};
@@ -186,7 +187,9 @@ impl Client {
         key_prefix: impl Into<Bytes>,
         visit_records: impl FnMut(u32, Vec<Record>) -> Result<(), E>,
     ) -> Result<Snapshot<RecordFilter>, E> {
-        let selection = ScanRequest { prefix: key_prefix.into(), only_balances: true, ..ScanRequest::default() };
+        // A node of release 0.6 rejects the field.
+        let only_balances = self.get_metadata().allows_format_version(ClusterVersion::V7);
+        let selection = ScanRequest { prefix: key_prefix.into(), only_balances, ..ScanRequest::default() };
         self.visit_selection(selection, visit_records).await
     }
 

@@ -10,8 +10,7 @@ use crate::support::*;
 
 /// Makes A the survivor, and backs up its disk two record periods before its latest write.
 fn back_up_survivor(simulation: &mut Simulation) -> TestResult {
-    simulation.start_fault(RACK_CUT);
-    wait_until_solo(simulation, NODE_A)?;
+    cut_racks_with_a_as_survivor(simulation)?;
     simulation.back_up_disk(NODE_A);
     simulation.run_for(SECOND * 2)
 }
@@ -140,8 +139,7 @@ fn survivor_serves_nothing_while_no_call_on_its_record_is_answered() {
         Fault::Cut { from: Target::AllNodes, to: Target::Witness },
     ] {
         run_script(|simulation| {
-            simulation.start_fault(RACK_CUT);
-            wait_until_solo(simulation, NODE_A)?;
+            cut_racks_with_a_as_survivor(simulation)?;
             let fault_id = simulation.start_fault(fault);
             assert_refuses_service(simulation, NODE_A)?;
             simulation.run_for(SECOND * 2)?;
@@ -164,8 +162,7 @@ fn survivor_serves_nothing_while_no_call_on_its_record_is_answered() {
 #[test]
 fn record_shows_every_backup_that_lacks_a_write_on_one_copy() {
     run_script(|simulation| {
-        simulation.start_fault(RACK_CUT);
-        wait_until_solo(simulation, NODE_A)?;
+        cut_racks_with_a_as_survivor(simulation)?;
         for _ in 0..20 {
             simulation.back_up_disk(NODE_A);
             assert_eq!(append_on_node(simulation, NODE_A)?, Ok(1));

@@ -60,8 +60,7 @@ fn emptied_or_restored_store_grants_nothing() {
     for store_loss in [Fault::EmptyStore, Fault::RestoreStore] {
         run_script(|simulation| {
             simulation.back_up_store();
-            let cut = simulation.start_fault(RACK_CUT);
-            wait_until_solo(simulation, NODE_A)?;
+            let cut = cut_racks_with_a_as_survivor(simulation)?;
             // B reads the fence when it campaigns, so both replicas have seen a register that is newer than the backup.
             simulation.run_for(SECOND * 2)?;
             simulation.end_fault(cut);
@@ -277,8 +276,7 @@ fn full_disks_refuse_writes_and_recover_with_space() {
 #[test]
 fn isolated_survivor_acknowledges_nothing() {
     run_script(|simulation| {
-        simulation.start_fault(RACK_CUT);
-        wait_until_solo(simulation, NODE_A)?;
+        cut_racks_with_a_as_survivor(simulation)?;
         simulation.start_fault(A_WITNESS_CUT);
         assert!(append_on_node(simulation, NODE_A)?.is_err());
         assert_refuses_service(simulation, NODE_B)

@@ -7,7 +7,7 @@ use twinlog_consensus::{CommitMode, Replica};
 use twinlog_proto::v1::{
     AppendRequest, ErrorCode, GetRequest, NewRecord, call::Request, call_reply::Result as CallResult,
 };
-use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
+use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violation};
 
 pub type TestResult = Result<(), Violation>;
 
@@ -54,6 +54,15 @@ pub fn wait_until_solo(simulation: &mut Simulation, node_id: u32) -> TestResult 
     })?;
     assert_eq!(append_on_node(simulation, node_id)?, Ok(1));
     Ok(())
+}
+
+/// Cuts the rack link, and waits until A commits alone. B cannot reach the witness meanwhile, since it can detect the cut first.
+pub fn cut_racks_with_a_as_survivor(simulation: &mut Simulation) -> Result<FaultId, Violation> {
+    let cut = simulation.start_fault(RACK_CUT);
+    let witness_cut = simulation.start_fault(Fault::Cut { from: Target::Node(NODE_B), to: Target::Witness });
+    wait_until_solo(simulation, NODE_A)?;
+    simulation.end_fault(witness_cut);
+    Ok(cut)
 }
 
 /// Sends one append for group 0 to `node_id`. Returns the number of copies, or the error code if there is an answer.

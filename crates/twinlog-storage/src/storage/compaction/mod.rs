@@ -14,9 +14,9 @@ use twinlog_core::ClusterVersion;
 use twinlog_state_machine::TrimPoint;
 
 use self::plans::{
-    CompactionPass, MAX_MERGED_RUN_COUNT, is_worth_compacting, plan_compaction_step, plan_dead_row_drop,
-    plan_forgotten_key_drop, plan_move, plan_pass, plan_recordless_pass, plan_run_merge, plan_run_rewrite,
-    plan_scan_index_task, plan_segment_merge, plan_speculative_pass, select_step,
+    CompactionPass, MAX_MERGED_RUN_COUNT, has_large_scan_index, is_worth_compacting, plan_compaction_step,
+    plan_dead_row_drop, plan_forgotten_key_drop, plan_move, plan_pass, plan_recordless_pass, plan_run_merge,
+    plan_run_rewrite, plan_scan_index_task, plan_segment_merge, plan_speculative_pass, select_step,
 };
 use self::sparse_files::SparseFiles;
 use super::RETRY_DELAY;
@@ -211,6 +211,12 @@ impl Compactor {
             return;
         }
         let was_fragmented = self.fragmented_group_ids.remove(&group_id);
+        if context.get_log(group_id).is_some_and(|log| has_large_scan_index(&log.stored.layout))
+            && is_space_short(context, group_id)
+        {
+            // It is rebuilt once there is ample space.
+            context.update_layout(group_id, Layout::reset_scan_index);
+        }
         let corruption_task = repair.plan_corruption_task(context, fetcher, group_id);
         let Ok(log) = context.replicas.get_log(group_id) else {
             self.passes.remove(&group_id);
@@ -275,7 +281,11 @@ impl Compactor {
             }
             task = task.or_else(|| plan_run_rewrite(&layout.runs).filter(fits_on_disk));
             if task.is_none() && context.get_format_version() >= ClusterVersion::V7 {
-                task = plan_scan_index_task(layout, config).filter(fits_on_disk);
+                task = plan_scan_index_task(layout, config).filter(|task| {
+                    // Near a full disk, its files and their merges would take the space that a catch-up or a trim needs.
+                    let byte_count = task.get_input_bytes(layout) + config.min_free_disk_bytes;
+                    !lacks_space && context.space.has_space(SpaceClass::Merge, byte_count)
+                });
             }
             let replica_count = context.replicas.get_logs().len();
             task = task.or_else(|| plan_segment_merge(layout, group_id, replica_count, config).filter(fits_on_disk));

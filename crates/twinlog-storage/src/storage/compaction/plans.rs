@@ -265,6 +265,13 @@ pub(super) fn plan_scan_index_task(layout: &Layout, config: &StorageConfig) -> O
     })
 }
 
+/// Returns whether the scan index takes enough space to be dropped on a full disk. A scan is then at most 16 times slower.
+pub(super) fn has_large_scan_index(layout: &Layout) -> bool {
+    let log_bytes = || layout.segments.iter().map(|segment| segment.extent.length).sum();
+    let index_bytes = layout.scan_index.count_bytes();
+    index_bytes > 0 && 16 * index_bytes >= log_bytes()
+}
+
 /// Moves extents out of mostly unused files, so that those can be deleted.
 pub(super) fn plan_move(layout: &Layout, sparse_file_ids: &BTreeSet<u64>, config: &StorageConfig) -> Option<Task> {
     if sparse_file_ids.is_empty() {

@@ -545,14 +545,17 @@ fn backup_continues_after_a_trim_past_lost_records_and_reports_their_keys() -> T
     let mut forgotten_range_count = 0;
     for seed in 0..8 {
         let Some(mut simulation) = back_up_lost_range(seed)? else { continue };
-        assert!(has_lost_keys(&mut simulation)?, "seed {seed}");
-        assert_eq!(simulation.load_backup_catalog()?.list_groups_with_lost_keys(), [0], "seed {seed}");
+        // If later records replace all lost ones, the trim has already made the range obsolete.
+        let has_lost_range = !simulation.get_cluster_status()?.lost_records.is_empty();
+        assert_eq!(has_lost_keys(&mut simulation)?, has_lost_range, "seed {seed}");
+        let expected_groups = Vec::from_iter(has_lost_range.then_some(0));
+        assert_eq!(simulation.load_backup_catalog()?.list_groups_with_lost_keys(), expected_groups, "seed {seed}");
         // This writes every key again. Only a range with unknown keys remains.
         simulation.finish()?;
         let is_range_forgotten = simulation.get_cluster_status()?.lost_records.is_empty();
         simulation.run_backup_once()?;
         assert_eq!(has_lost_keys(&mut simulation)?, !is_range_forgotten, "seed {seed}");
-        forgotten_range_count += u32::from(is_range_forgotten);
+        forgotten_range_count += u32::from(has_lost_range && is_range_forgotten);
     }
     assert!(forgotten_range_count > 0);
     Ok(())
