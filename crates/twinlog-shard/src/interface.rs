@@ -151,7 +151,7 @@ pub enum Output {
     /// The shard of `node_id` gets `message` as a `deliver` call, unless the driver drops it. It is never repeated.
     SendChannelMessage {
         node_id: NodeId,
-        message: Bytes,
+        message: OutgoingMessage,
     },
     StorageJob(Job),
     /// The driver reads the record that `call_id` names in the same request (R17).
@@ -240,4 +240,12 @@ pub struct SavedTime {
     pub lag_ms: u64,
     /// At least this long before `unix_ms`, a process of this boot had a confirmed time.
     pub tracked_ms: u64,
+}
+
+/// The content of [`Output::SendChannelMessage`].
+#[derive(Debug)]
+pub struct OutgoingMessage {
+    pub bytes: Bytes,
+    /// If set, the driver does not check the route of the message, which may wait this long for another on that route.
+    pub max_delay: Option<Duration>,
 }

@@ -137,19 +137,29 @@ impl Simulation {
         Credit { require_existing, ..credit.with_header(require_existing.to_string(), id) }
     }
 
-    /// Sends a message between the ends of channels. A few are lost, and a few arrive again much later.
-    pub(crate) fn send_channel_message(&mut self, sender_id: u32, node_id: u32, message: Bytes) {
+    /// Sends a message between the ends of channels. It waits up to its `max_delay`. A few are lost, and a few arrive again much later.
+    pub(crate) fn send_channel_message(
+        &mut self,
+        sender_id: u32,
+        node_id: u32,
+        message: twinlog_shard::OutgoingMessage,
+    ) {
+        let (message, max_delay) = (message.bytes, message.max_delay.unwrap_or_default());
         if self.random.random_ratio(1, 10) {
             let limit = Duration::from_millis(choose(&mut self.random, &[5, 500, 5000]));
             let delay = self.draw_duration(limit);
             self.schedule(delay, Event::DeliverChannelMessage { node_id, message: message.clone() });
         }
-        if !self.random.random_bool(self.config.channel_message_loss) {
-            self.send_message(
-                Target::Node(sender_id),
-                Target::Node(node_id),
-                Event::DeliverChannelMessage { node_id, message },
-            );
+        if self.random.random_bool(self.config.channel_message_loss) {
+            return;
+        }
+        let (sender, receiver) = (Target::Node(sender_id), Target::Node(node_id));
+        let event = Event::DeliverChannelMessage { node_id, message };
+        if max_delay.is_zero() || self.is_cut(sender, receiver) {
+            self.send_message(sender, receiver, event);
+        } else {
+            let delay = self.draw_duration(max_delay) + self.draw_network_latency(sender, receiver);
+            self.schedule(delay, event);
         }
     }
 

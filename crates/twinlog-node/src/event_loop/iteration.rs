@@ -161,7 +161,7 @@ impl EventLoop {
             Output::Replies { client_id, replies } => self.io.channels.replies.send_replies(client_id, replies),
             Output::SendFrame { link_id, frame } => self.io.peers.send_frame(link_id, frame),
             Output::SendChannelMessage { node_id, message } => {
-                self.io.channel_transport.send_message(node_id.0, message, None)
+                self.io.channel_transport.send_message(node_id.0, message.bytes, message.max_delay)
             }
             Output::StorageJob(job) => self.storage_workers.submit_job(job).map_err(NodeError::SpawnThread)?,
             Output::RegisterBatch { batch, call_id } => {

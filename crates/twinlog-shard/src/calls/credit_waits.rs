@@ -56,6 +56,10 @@ impl CreditWaits {
         }
     }
 
+    pub fn has_group_wait(&self, group_id: GroupId) -> bool {
+        self.find_wait(group_id, 0..=u64::MAX).is_some()
+    }
+
     /// Makes the waits of a group due.
     pub fn end_group_waits(&mut self, group_id: GroupId) {
         while let Some(key) = self.find_wait(group_id, 0..=u64::MAX) {

@@ -3,7 +3,7 @@
 use bytes::{BufMut, Bytes};
 use twinlog_consensus::{GroupId, NodeId};
 use twinlog_core::{DecodeError, Decoder, StoredVersion, compute_checksum, put_varint};
-use twinlog_state_machine::{Acknowledgement, Delivery};
+use twinlog_state_machine::{Acknowledgement, Delivery, DeliveryPriority};
 
 const KIND_DELIVERY: u8 = 0;
 const KIND_ACKNOWLEDGEMENT: u8 = 1;
@@ -11,6 +11,9 @@ const KIND_REJECTION: u8 = 2;
 /// These need format version 6.
 const KIND_PROBE: u8 = 3;
 const KIND_PROBE_PASSED: u8 = 4;
+/// These need format version 7.
+const KIND_NORMAL_PRIORITY_DELIVERY: u8 = 5;
+const KIND_LOW_PRIORITY_DELIVERY: u8 = 6;
 
 /// Names one attempt of a delivery. Its reply repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +21,8 @@ pub(crate) struct AttemptTag {
     pub number: u64,
     pub source_group: GroupId,
     pub destination_group: GroupId,
+    /// The kind of a delivery has it. All other items decode with a high one.
+    pub priority: DeliveryPriority,
 }
 
 /// The receiver of the reply to a delivery or a probe.
@@ -31,9 +36,15 @@ impl AttemptTag {
         }
     }
 
-    /// Appends what precedes an encoded [`Delivery`].
-    pub fn start_delivery(self, output: &mut Vec<u8>) {
-        self.start_item(KIND_DELIVERY, output);
+    /// Appends the item with an encoded [`Delivery`].
+    pub fn encode_delivery(self, delivery: &[u8], output: &mut Vec<u8>) {
+        let kind = match self.priority {
+            DeliveryPriority::Low => KIND_LOW_PRIORITY_DELIVERY,
+            DeliveryPriority::Normal => KIND_NORMAL_PRIORITY_DELIVERY,
+            DeliveryPriority::High => KIND_DELIVERY,
+        };
+        self.start_item(kind, output);
+        output.extend_from_slice(delivery);
     }
 
     pub fn encode_probe(self, output: &mut Vec<u8>) {
@@ -110,9 +121,16 @@ impl ChannelMessage {
         while !decoder.remaining.is_empty() {
             let (kind, number) = (decoder.read_u8()?, decoder.read_varint()?);
             let (source_group, destination_group) = (GroupId(read_id(&mut decoder)?), GroupId(read_id(&mut decoder)?));
-            let tag = AttemptTag { number, source_group, destination_group };
+            let priority = match kind {
+                KIND_LOW_PRIORITY_DELIVERY => DeliveryPriority::Low,
+                KIND_NORMAL_PRIORITY_DELIVERY => DeliveryPriority::Normal,
+                _ => DeliveryPriority::High,
+            };
+            let tag = AttemptTag { number, source_group, destination_group, priority };
             match kind {
-                KIND_DELIVERY => message.deliveries.push((tag, Delivery::decode(source_group.0, &mut decoder, bytes)?)),
+                KIND_DELIVERY | KIND_NORMAL_PRIORITY_DELIVERY | KIND_LOW_PRIORITY_DELIVERY => {
+                    message.deliveries.push((tag, Delivery::decode(source_group.0, &mut decoder, bytes)?));
+                }
                 KIND_ACKNOWLEDGEMENT => {
                     message.replies.push((tag, DeliveryReply::Acknowledgement(Acknowledgement::decode(&mut decoder)?)));
                 }

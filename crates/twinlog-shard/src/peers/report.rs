@@ -128,6 +128,9 @@ pub(crate) struct ReportExtension {
     /// The part of `LinkReport::silence` that the recipient's `next_frame_ms` explains. Version 5.
     #[prost(uint32, tag = "14")]
     pub expected_silence_ms: u32,
+    /// No client waits for the entries of this frame, so they may share a later flush. Release 0.6 flushes them at once.
+    #[prost(bool, tag = "125")]
+    pub has_deferrable_entries: bool,
 }
 
 /// What a node tells the others of its rack about a cut. Of two that are due together, the later variant is sent.

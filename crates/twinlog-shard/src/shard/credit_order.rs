@@ -6,7 +6,7 @@ use twinlog_proto::v1::{self as api, ErrorCode};
 use super::Shard;
 use crate::context::ShardContext;
 use crate::credit_order::{BarrierIo, CreditOrder, Envelope, HeldInput, NodeSurvey, PeerMessage};
-use crate::interface::Output;
+use crate::interface::{OutgoingMessage, Output};
 use crate::peers::frame::Item;
 
 /// Bounds the time of a loop iteration after a release. An input is about one round of a catch-up.
@@ -30,7 +30,8 @@ impl ShardContext {
             if recipient == node_id {
                 self.credit_order.handle_rack_message(&mut io, node_id, message);
             } else {
-                let message = Envelope { cluster_id: self.metadata.cluster_id, sender: node_id, message }.encode();
+                let bytes = Envelope { cluster_id: self.metadata.cluster_id, sender: node_id, message }.encode();
+                let message = OutgoingMessage { bytes, max_delay: None };
                 self.outputs.push(Output::SendChannelMessage { node_id: recipient, message });
             }
         }

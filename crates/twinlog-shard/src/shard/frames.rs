@@ -54,7 +54,9 @@ impl Shard {
                 Item::Consensus { group_id, .. } | Item::TailReply { group_id, .. } => Some(*group_id),
                 _ => None,
             }));
+            self.context.storage.set_writes_deferrable(report.extension.has_deferrable_entries);
             batch.drain(..).for_each(|item| self.handle_item(sender, item));
+            self.context.storage.set_writes_deferrable(false);
         }
         self.record_slowness_report(node_id, &report.extension);
         let context = &mut self.context;

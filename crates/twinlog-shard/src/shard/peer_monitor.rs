@@ -209,7 +209,9 @@ impl Shard {
 
     /// Outputs the frames of this loop iteration.
     pub(crate) fn output_frames(&mut self, is_tick: bool) {
-        let (report, context) = (self.create_node_report(), &mut self.context);
+        let (mut report, context) = (self.create_node_report(), &mut self.context);
+        // The entries of a call leave in the iteration of their write.
+        report.extension.has_deferrable_entries = context.storage.were_polled_writes_deferrable();
         let (now, format_version) = (context.now, context.get_format_version());
         // Withholding the window makes leaders wait for a checkpoint. Uncommitted entries are no reason to: they leave the
         // memory only after further replication, and the peer may be waiting in the same way.

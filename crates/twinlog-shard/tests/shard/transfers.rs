@@ -12,7 +12,7 @@ use twinlog_shard::{Input, Output, ShardConfig};
 use twinlog_storage::StorageConfig;
 
 use crate::pair::{START_UNIX_MS, ShardPair};
-use crate::{FOLLOWER, LEADER};
+use crate::{COMMIT_TIME, FOLLOWER, LEADER, create_payment};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -606,4 +606,45 @@ fn shard_leaves_lists_of_credits_and_large_gets_to_another_thread() {
     assert_eq!(unbuilt_ids, [0, 1]);
     assert!(matches!(pair.find_reply(1), Some(Reply::Get(reply)) if reply.results.len() == 128));
     assert!(matches!(pair.find_reply(2), Some(Reply::Get(_))));
+}
+
+impl ShardPair {
+    fn count_flushes(&self) -> [u64; 2] {
+        self.nodes.each_ref().map(|node| {
+            let metrics = node.shard.get_storage().get_metrics();
+            metrics.iter().find(|metric| metric.name == "storage_wal_flushes").unwrap().value
+        })
+    }
+
+    /// Starts a transfer to group 1, and returns the flushes of both nodes in the next 3 ms, and whether its credit has committed.
+    fn observe_transfer(&mut self, key: &str, credit_wait_ms: u32) -> ([u64; 2], bool) {
+        let (flush_counts, end_offset) = (self.count_flushes(), self.get_end_offset(1));
+        let request = AppendRequest { credit_wait_ms, ..create_transfer(key, [create_credit(1, "bob", 1)]) };
+        self.submit_calls(LEADER, vec![api::Call { request: Some(request.into()), ..Default::default() }]);
+        self.run_for(Duration::from_millis(3));
+        ([0, 1].map(|index| self.count_flushes()[index] - flush_counts[index]), self.get_end_offset(1) > end_offset)
+    }
+
+    fn get_end_offset(&self, group: u32) -> u64 {
+        self.nodes[LEADER].shard.get_storage().get_log(GroupId(group)).unwrap().get_state().get_next_offset()
+    }
+}
+
+#[test]
+fn credit_shares_the_next_flush_of_both_replicas_unless_a_call_waits_for_it() {
+    let mut pair = ShardPair::start(3);
+    // The first transfer shares its period with the flushes of the start.
+    pair.execute_transfer(create_transfer("first", [create_credit(1, "carol", 1)])).unwrap();
+    assert_eq!(pair.observe_transfer("awaited", 100), ([2, 2], true));
+    pair.run_for(COMMIT_TIME);
+
+    assert_eq!(pair.observe_transfer("shared", 0), ([1, 1], false));
+    let flush_counts = pair.count_flushes();
+    pair.start_call(LEADER, create_payment("payment", 1));
+    assert_eq!(pair.count_flushes(), flush_counts.map(|count| count + 1));
+    assert_eq!(pair.get_balance(1, "bob"), Some(2));
+
+    assert_eq!(pair.observe_transfer("alone", 0), ([1, 1], false));
+    pair.run_for(Duration::from_millis(6));
+    assert_eq!(pair.get_balance(1, "bob"), Some(3));
 }

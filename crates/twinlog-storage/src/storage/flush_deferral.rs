@@ -17,6 +17,7 @@ pub(super) struct FlushDeferral {
     /// Which kinds of writes have followed the last poll.
     has_new_deferrable_write: bool,
     has_new_urgent_write: bool,
+    were_polled_writes_deferrable: bool,
     /// When the next flush must start. `None` if no write that a poll has seen waits for it.
     flush_deadline: Option<MonotonicTime>,
     /// [`MAX_IDLE_TIME`] after the last urgent write.
@@ -38,8 +39,14 @@ impl FlushDeferral {
         self.has_new_deferrable_write && !self.has_new_urgent_write
     }
 
+    /// Returns [`Self::are_new_writes_deferrable`] as of the last poll.
+    pub fn were_polled_writes_deferrable(&self) -> bool {
+        self.were_polled_writes_deferrable
+    }
+
     /// Returns when the next flush must start, if a write waits for it.
     pub fn poll_flush_deadline(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
+        self.were_polled_writes_deferrable = self.are_new_writes_deferrable();
         if std::mem::take(&mut self.has_new_urgent_write) {
             (self.flush_deadline, self.idle_at) = (Some(now), now + MAX_IDLE_TIME);
         }

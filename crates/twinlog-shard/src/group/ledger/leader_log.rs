@@ -24,6 +24,14 @@ pub(super) struct LeaderLog<'a> {
     context: &'a mut ShardContext,
 }
 
+/// Whether a call may wait for an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FlushMode {
+    Immediate,
+    /// Each copy of the entry may wait a few milliseconds for the flush of another write.
+    Deferrable,
+}
+
 /// What the sending end of a channel uses at the same time.
 pub(super) struct ChannelParts<'a> {
     pub state: &'a LedgerState,
@@ -182,6 +190,7 @@ impl<'a> LeaderLog<'a> {
     pub fn append_transaction<T>(
         &mut self,
         rows: &Rows,
+        flush_mode: FlushMode,
         fill_transaction: impl FnOnce(&mut Transaction<'_>) -> T,
     ) -> Option<T> {
         let (group, context) = (&mut *self.group, &mut *self.context);
@@ -192,7 +201,10 @@ impl<'a> LeaderLog<'a> {
         let result = fill_transaction(&mut transaction);
         let counts = transaction.get_counts();
         if let Some(command) = transaction.into_command(&mut context.encoder) {
-            group.append_command(context, command)?;
+            context.storage.set_writes_deferrable(flush_mode == FlushMode::Deferrable);
+            let index = group.append_command(context, command);
+            context.storage.set_writes_deferrable(false);
+            index?;
             context.counters.add_transaction_counts(counts);
         }
         Some(result)

@@ -350,7 +350,8 @@ impl Group {
     fn send_append(&mut self, context: &mut ShardContext, follower: ReplicaId, entries: Entries) {
         let is_timed =
             |entry: &&Entry| entry.index > self.replica.get_commit_index() || self.replica.is_bypassing_peer();
-        if let Some(entry) = entries.last().filter(is_timed) {
+        // A deferred flush says nothing about the follower's speed.
+        if let Some(entry) = entries.last().filter(is_timed).filter(|_| !context.storage.are_new_writes_deferrable()) {
             context.stages.record_sent_entries(context.now.monotonic, follower.node_id, self.id, entry.index);
         }
         match self.replica.build_append(follower, entries) {

@@ -128,6 +128,11 @@ impl Storage {
         self.wal.deferral.are_new_writes_deferrable()
     }
 
+    /// Returns [`Self::are_new_writes_deferrable`] as of the last `poll_jobs`.
+    pub fn were_polled_writes_deferrable(&self) -> bool {
+        self.wal.deferral.were_polled_writes_deferrable()
+    }
+
     /// Returns the sequence up to which writes are durable.
     pub fn get_durable_sequence(&self) -> WriteSequence {
         self.wal.get_durable_sequence()

@@ -8,7 +8,7 @@ use twinlog_proto::v1::{self as api, ChannelCorrection, ReconcileReply};
 use twinlog_state_machine::{Correction, CreditReceiver, Rows};
 use twinlog_storage::{ReadId, StorageError};
 
-use super::{LeaderLog, LedgerLeader, RowLookup};
+use super::{FlushMode, LeaderLog, LedgerLeader, RowLookup};
 use crate::calls::{Call, Caller, KeyLookupResult, convert_storage_error};
 
 #[derive(Default)]
@@ -68,7 +68,9 @@ impl Corrections {
         if let Err(error) = fence_result.and_then(|()| correction.check_source_generation(log.get_metadata())) {
             return Some(Err(error));
         }
-        let result = log.append_transaction(rows, |transaction| receiver.apply_correction(transaction, correction))?;
+        let result = log.append_transaction(rows, FlushMode::Immediate, |transaction| {
+            receiver.apply_correction(transaction, correction)
+        })?;
         let result = result.map(|in_doubt_count| ReconcileReply { in_doubt_count, ..log.create_reconcile_reply() });
         Some(result.inspect(|reply| self.replies.push((log.get_last_index(), fingerprint, *reply))))
     }

@@ -6,7 +6,7 @@ use std::task::Poll;
 use twinlog_state_machine::HoldExpiry;
 use twinlog_storage::ReadId;
 
-use super::{LeaderLog, LedgerLeader};
+use super::{FlushMode, LeaderLog, LedgerLeader};
 use crate::group::admission::WriteClass;
 
 /// An entry is admitted before its size is known, so it must be small beside the space that a full disk has left.
@@ -45,8 +45,11 @@ impl LedgerLeader {
             Poll::Pending => {}
             Poll::Ready(Err(_)) => self.is_expiry_due = false,
             Poll::Ready(Ok(rows)) => {
+                // After a restore, calls wait for the expiry of overdue holds.
+                let is_awaited = log.get_state().get_ledger().has_overdue_holds();
+                let flush_mode = if is_awaited { FlushMode::Immediate } else { FlushMode::Deferrable };
                 self.is_expiry_due =
-                    log.append_transaction(&rows, |transaction| self.expiry.apply_batch(transaction))?;
+                    log.append_transaction(&rows, flush_mode, |transaction| self.expiry.apply_batch(transaction))?;
                 self.timer_index = log.get_last_index();
             }
         }

@@ -17,7 +17,7 @@ use self::corrections::Corrections;
 pub(super) use self::holds::WriteOffScan;
 use self::receiving::{Inbox, PendingAcknowledgement};
 pub(super) use self::sending::OutboxLimits;
-use super::leader_log::LeaderLog;
+use super::leader_log::{FlushMode, LeaderLog};
 use super::row_lookup::RowLookup;
 use crate::calls::{Caller, KeyLookupResult};
 use crate::channels::{LedgerHandle, NodeChannels};

@@ -5,9 +5,9 @@ use std::task::Poll;
 
 use twinlog_consensus::{LogIndex, NodeId, ReadRound, prefetch_front};
 use twinlog_proto::v1::ClusterMetadata;
-use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery, Rows};
+use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery, DeliveryPriority, Rows};
 
-use super::{LeaderLog, LedgerLeader};
+use super::{FlushMode, LeaderLog, LedgerLeader};
 use crate::calls::EntryLocation;
 use crate::channels::message::{DeliveryReply, ReplyAddress};
 
@@ -28,6 +28,15 @@ pub(super) struct Inbox {
 impl Inbox {
     fn iterate_batch(&self) -> impl Iterator<Item = &Delivery> {
         self.deliveries.range(..self.batch_length).map(|(_, delivery)| delivery)
+    }
+
+    fn select_flush_mode(&self) -> FlushMode {
+        let mut priorities = self.deliveries.range(..self.batch_length).map(|((_, tag), _)| tag.priority);
+        if priorities.any(|priority| priority == DeliveryPriority::High) {
+            FlushMode::Immediate
+        } else {
+            FlushMode::Deferrable
+        }
     }
 
     fn remove_deliveries(&mut self, count: usize) -> impl Iterator<Item = (ReplyAddress, Delivery)> {
@@ -168,8 +177,10 @@ impl LedgerLeader {
         if inbox.iterate_batch().any(|delivery| delivery.relies_on_local_tail) {
             log.record_exposed_credit();
         }
-        let acknowledgements =
-            log.append_transaction(rows, |transaction| receiver.apply_deliveries(transaction, inbox.iterate_batch()))?;
+        let flush_mode = inbox.select_flush_mode();
+        let acknowledgements = log.append_transaction(rows, flush_mode, |transaction| {
+            receiver.apply_deliveries(transaction, inbox.iterate_batch())
+        })?;
         let required_index = log.get_last_index();
         for ((address, delivery), mut acknowledgement) in
             inbox.remove_deliveries(acknowledgements.len()).zip(acknowledgements)

@@ -12,8 +12,8 @@ use twinlog_state_machine::{
 };
 
 use super::{LeaderLog, LedgerLeader};
-use crate::channels::{DeliveryTask, NodeChannels};
-use crate::group::ledger::leader_log::ChannelParts;
+use crate::channels::{Attempt, DeliveryTask, NodeChannels};
+use crate::group::ledger::leader_log::{ChannelParts, FlushMode};
 
 /// The most memory of one group's outbox. With the producers, its encoding must fit into a frame.
 const MAX_GROUP_OUTBOX_BYTES: usize = 24 << 20;
@@ -120,27 +120,27 @@ impl LedgerLeader {
         });
     }
 
-    /// Appends the delivery of `task` to `output`, and returns the number of its credits. `None` ends the task.
+    /// Appends the delivery of `task` to `output`, and returns the number of its credits and its priority. `None` ends the task.
     /// `find_max_term` bounds the terms in which the destination has acknowledged credits before a time.
     pub(in crate::group::ledger) fn encode_delivery(
         &mut self,
         state: &LedgerState,
-        task: DeliveryTask,
+        (task, min_priority): (DeliveryTask, DeliveryPriority),
         find_max_term: impl FnOnce(Option<MonotonicTime>) -> Option<u64>,
         output: &mut Vec<u8>,
-    ) -> Option<usize> {
+    ) -> Option<(usize, DeliveryPriority)> {
         let safety = self.debit_safety.filter(|_| self.handle == task.source)?;
         let copies = (safety.get_replica_index(), safety.is_confined_to_rack());
-        let channel = (task.destination_group.0, task.kind, DeliveryPriority::High);
-        Some(self.sender.encode_delivery(state, channel, find_max_term(self.inherited_at), copies, output)?.0)
+        let channel = (task.destination_group.0, task.kind, min_priority);
+        self.sender.encode_delivery(state, channel, find_max_term(self.inherited_at), copies, output)
     }
 
-    /// Applies an acknowledgement from `destination_group`. `task` is that of its attempt, unless that has timed out.
+    /// Applies an acknowledgement from `destination_group`. `attempt` is absent after its timeout.
     pub(in crate::group::ledger) fn handle_acknowledgement(
         &mut self,
         log: &mut LeaderLog<'_>,
         destination_group: GroupId,
-        task: Option<DeliveryTask>,
+        attempt: Option<Attempt>,
         acknowledgement: &Acknowledgement,
     ) {
         let (now, group) = (log.get_now(), destination_group.0);
@@ -149,13 +149,13 @@ impl LedgerLeader {
             counters.acknowledged_credits += 1;
             credit_waits.set_credit_state(self.handle.group_id, sequence, credit_state);
         });
-        if let Some(task) = task.filter(|task| task.source == self.handle) {
+        if let Some(Attempt { task, priority, .. }) = attempt.filter(|attempt| attempt.task.source == self.handle) {
             if effect != AcknowledgementEffect::Continue {
                 channels.delay_delivery(now, task);
             } else if task.kind == DeliveryKind::Confirmation && !acknowledgement.has_two_copies {
                 channels.retry_delivery(task);
             } else {
-                self.sender.end_delivery(group, task.kind, DeliveryPriority::High);
+                self.sender.end_delivery(group, task.kind, priority);
             }
         }
         self.schedule_deliveries(log, destination_group);
@@ -186,7 +186,9 @@ impl LedgerLeader {
     /// Logs the removal of the acknowledged credits from the outbox. A full disk does not prevent it.
     pub(super) fn settle_credits(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
         while self.sender.has_unsettled_credits() {
-            log.append_transaction(&Rows::default(), |transaction| self.sender.settle_credits(transaction))?;
+            log.append_transaction(&Rows::default(), FlushMode::Deferrable, |transaction| {
+                self.sender.settle_credits(transaction)
+            })?;
             self.timer_index = log.get_last_index();
             let ChannelParts { state, channels, .. } = log.borrow_parts();
             self.track_outbox(state, channels);
