@@ -78,6 +78,8 @@ pub struct AvailableGroup {
 pub struct GroupCounts {
     pub total: usize,
     pub paired: usize,
+    /// The paired groups in which a holder commits in place of a slow replica.
+    pub bypassing: usize,
     pub solo: usize,
     pub catching_up: usize,
     pub unavailable: usize,
@@ -99,6 +101,8 @@ pub struct NodeSummary {
     pub fault: Option<NodeFault>,
     /// Set while the node works far more slowly than the others.
     pub slow: Option<Slowness>,
+    /// True while its peers find it slow, so that commits do not wait for it.
+    pub is_bypassed: bool,
     /// True if the node's latest request to the external store failed.
     pub is_store_unreachable: bool,
     /// Why the node treats the external store as lost (R13, R17). Otherwise empty.
@@ -276,6 +280,7 @@ impl ClusterStatus {
         }
         if has_two_intact_copies(replicas, leader) {
             self.groups.paired += 1;
+            self.groups.bypassing += usize::from(leader.bypasses_peer);
             self.colocated_group_count += usize::from(!metadata.spans_racks(&leader.pair_node_ids));
             return;
         }
@@ -328,6 +333,7 @@ fn summarize_nodes(metadata: &ClusterMetadata, reports: &NodeReports) -> BTreeMa
             error: report.and_then(|report| report.as_ref().err().cloned()),
             fault: condition.fault.clone(),
             slow: condition.slowness,
+            is_bypassed: status.is_some_and(|status| status.bypassed),
             is_store_unreachable: status.is_some_and(|status| status.store_unreachable),
             store_capacity_problem: status.map(|status| status.store_capacity_problem.clone()).unwrap_or_default(),
             store_error: status.map(|status| status.store_error.clone()).unwrap_or_default(),
@@ -403,7 +409,9 @@ fn find_committing_nodes(
     // A member that does not report may have fenced this leader.
     let is_required =
         |node_id: &u32| !replicas.contains_key(node_id) || !pair.iter().any(|other| can_replace(other, node_id));
-    pair.iter().copied().filter(is_required).collect()
+    // Only a fence replaces the holder of a bypass.
+    let required_holder = leader.holder_node_id.filter(|_| !can_commit_alone(&leader_node_id));
+    pair.iter().copied().filter(is_required).chain(required_holder).collect()
 }
 
 fn explain_unavailable_group(

@@ -54,8 +54,8 @@ impl Group {
             Role::Stopped => api::ReplicaRole::Stopped,
         };
         let (commit_stall, store_stall) = (self.describe_commit_stall(context), self.describe_store_stall(context));
-        let bypasses_peer = self.commits_with_bypassed_peer(context);
-        let state = match if bypasses_peer { GroupState::Paired } else { status.group_state } {
+        let bypasses_peer = self.replica.is_bypassing_peer();
+        let state = match self.get_group_state(context) {
             _ if commit_stall.is_some() || store_stall.is_some() => api::GroupState::Unavailable,
             GroupState::Unavailable => api::GroupState::Unavailable,
             GroupState::Paired if self.is_peer_presumed_damaged(context) => api::GroupState::CatchingUp,

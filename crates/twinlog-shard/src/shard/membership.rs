@@ -27,7 +27,7 @@ impl Shard {
         let Some(group) = self.groups.get(group_id) else { return };
         let status = group.replica.get_status();
         if status.role == Role::Leader
-            && status.group_state == GroupState::Paired
+            && group.get_group_state(&self.context) == GroupState::Paired
             && group.list_related_replicas().all(|replica_id| replica_id.node_id != node_id)
             && !self.context.storage.may_need_replica(group_id, node_id)
             && group.is_pair_known_intact(&self.context)

@@ -15,7 +15,7 @@ impl Shard {
     pub(crate) fn answer_loss_query(&mut self, node_id: NodeId, group_id: GroupId) {
         let context = &mut self.context;
         let Some(group) = self.groups.get(group_id).filter(|group| group.replica.is_leader()) else { return };
-        let state = group.replica.get_status().group_state;
+        let state = group.get_group_state(context);
         if state != GroupState::Unavailable && group.knows_all_losses(context) {
             let is_paired = state == GroupState::Paired && group.is_pair_known_intact(context);
             let lost_entries = context.storage.get_lost_entries(group_id);

@@ -30,8 +30,8 @@ const SLOW_MARGIN_US: u32 = 5000;
 const ENTRY_SLOT_COUNT: usize = 4;
 /// The same for a peer that is slow already.
 const STAY_SLOT_COUNT: usize = 2;
-/// A node finds at most one of this many peers slow, rounded up.
-const PEERS_PER_VERDICT: usize = 8;
+/// A node finds at most one of this many peers slow, rounded up. On shared hosts, a tenth of the machines are slow at any time.
+const PEERS_PER_VERDICT: usize = 5;
 /// One verdict can come from a fault of the link or of the observer.
 const MIN_VERDICT_COUNT: usize = 2;
 

@@ -106,10 +106,10 @@ fn slow_rack_general_overload_and_own_load_make_no_node_slow() {
 }
 
 #[test]
-fn at_most_an_eighth_of_a_rack_is_slow_and_keeps_its_share() {
-    let mut cluster = Cluster::new(32);
+fn at_most_a_fifth_of_a_rack_is_slow_and_keeps_its_share() {
+    let mut cluster = Cluster::new(20);
     assert_eq!(cluster.run_for(2000, slow_down_nodes(&[9], SLOW_DISK)), [9]);
-    assert_eq!(cluster.run_for(5000, slow_down_nodes(&[1, 3, 5, 7, 9], SLOW_DISK)), [1, 9]);
+    assert_eq!(cluster.run_for(5000, slow_down_nodes(&[1, 3, 5, 9], SLOW_DISK)), [1, 9]);
 }
 
 #[test]

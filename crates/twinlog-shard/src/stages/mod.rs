@@ -68,7 +68,9 @@ pub(crate) struct StageMonitor {
     probe_waits: LatencyHistogram,
     key_lookups: LatencyHistogram,
     last_flush: Duration,
-    last_flush_ended_at: MonotonicTime,
+    flush_started_at: Option<MonotonicTime>,
+    /// The end and the duration of the last flush by the shard's clock, which includes the wake-ups of both threads.
+    last_flush_wait: Option<(MonotonicTime, Duration)>,
     flush_latency: SustainedLatency,
     samplers: BTreeMap<NodeId, ReplicationSampler>,
     slow_writes: Option<SlowWrites>,
@@ -78,15 +80,22 @@ pub(crate) struct StageMonitor {
 }
 
 impl StageMonitor {
+    pub fn record_flush_start(&mut self, start_time: Option<MonotonicTime>) {
+        self.flush_started_at = start_time;
+    }
+
     pub fn record_flush(&mut self, now: MonotonicTime, duration: Duration) {
-        (self.last_flush, self.last_flush_ended_at) = (duration, now);
+        self.last_flush = duration;
+        self.last_flush_wait = self.flush_started_at.take().map(|start_time| (now, now.duration_since(start_time)));
         self.flushes.record_sample(duration);
         self.flush_latency.record_sample(now, duration);
     }
 
     /// Returns the duration of the last flush, if that has just ended.
     pub fn find_recent_flush(&self, now: MonotonicTime) -> Option<Duration> {
-        (now < self.last_flush_ended_at + MAX_REPORTED_FLUSH_AGE).then_some(self.last_flush)
+        self.last_flush_wait
+            .filter(|(end_time, _)| now < *end_time + MAX_REPORTED_FLUSH_AGE)
+            .map(|(_, duration)| duration)
     }
 
     /// Returns whether the node's own load can explain its latencies.

@@ -58,9 +58,14 @@ impl Group {
         self.replica.is_bypassing_peer() && self.is_solo() && !self.has_holder_failed(context)
     }
 
-    /// Returns whether a bypass epoch commits in both racks, and either replica can take over, as in a pair.
-    pub(in crate::group) fn commits_with_bypassed_peer(&self, context: &ShardContext) -> bool {
-        self.commits_without_bypassed_peer(context) && self.is_bypassed_peer_following(context)
+    /// Returns the replica's state, in which a bypass counts as paired while both racks get each write and either replica can take
+    /// over. Every bypass starts from a recorded pair.
+    pub fn get_group_state(&self, context: &ShardContext) -> GroupState {
+        let progress = self.find_bypassed_peer(context).and_then(|peer| self.replica.get_follower_progress(peer));
+        let is_redundant = progress.is_some_and(|progress| progress.is_verified)
+            && self.commits_without_bypassed_peer(context)
+            && self.is_bypassed_peer_following(context);
+        if is_redundant { GroupState::Paired } else { self.replica.get_status().group_state }
     }
 
     /// Returns whether new calls must wait for a bypassed peer, whose backlog would otherwise prolong its takeover without a bound.

@@ -169,7 +169,7 @@ fn print_transfers(ClusterStatus { transfers, groups, .. }: &ClusterStatus, row_
 }
 
 fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
-    let GroupCounts { total, paired, solo, catching_up, unavailable } = status.groups;
+    let GroupCounts { total, paired, bypassing, solo, catching_up, unavailable } = status.groups;
     let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
     print_line(format_args!(
         "cluster {}, metadata version {}\n\
@@ -188,6 +188,9 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
         status.moving_group_count,
         status.displaced_leader_count,
     ))?;
+    if bypassing > 0 {
+        print_line(format_args!("bypass:  {bypassing} paired groups commit with a holder in place of a slow node"))?;
+    }
     if let Some(rack) = &status.leader_rack {
         print_line(format_args!("leaders: preferred in {rack}"))?;
     }
@@ -215,7 +218,7 @@ fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> 
                 node.is_reachable && node.fault.is_none() && !node.is_disk_full && node.inactive_reason.is_empty();
             (
                 is_working,
-                node.slow.is_none(),
+                node.slow.is_none() && !node.is_bypassed,
                 !node.is_store_unreachable,
                 node.damaged_replica_count == 0,
                 node.is_safe_to_stop,
@@ -292,6 +295,9 @@ fn format_node(node: &NodeSummary) -> String {
     let mut state = match (&node.error, &node.fault) {
         (Some(error), _) => format!("unreachable ({error})"),
         (None, Some(fault)) => format!("failed ({fault})"),
+        (None, None) if node.is_bypassed => {
+            node.slow.map_or("bypassed".to_owned(), |slowness| format!("bypassed ({slowness})"))
+        }
         (None, None) => node.slow.map_or("up".to_owned(), |slowness| format!("slow ({slowness})")),
     };
     let remarks = [
