@@ -176,8 +176,12 @@ async fn deliver_replies(
     events: EventSender,
 ) {
     let deliver_batches = async {
-        while let Some((client_id, replies)) = batches.recv().await {
-            lock_receivers(&receivers).deliver_batch(client_id, replies);
+        // `recv` would yield after 128 batches. With more busy streams than that, calls would be admitted faster than their
+        // replies are delivered, and this queue would grow until every reply is too late.
+        let mut received_batches = Vec::new();
+        while batches.recv_many(&mut received_batches, usize::MAX).await > 0 {
+            let mut receivers = lock_receivers(&receivers);
+            received_batches.drain(..).for_each(|(client_id, replies)| receivers.deliver_batch(client_id, replies));
         }
     };
     tokio::select! {
@@ -239,6 +243,22 @@ mod tests {
         replies.send_replies(dropped_client_id, vec![CallReply { id: 1, result: None }]);
         replies.send_replies(client_id, vec![CallReply { id: 2, result: None }]);
         assert_eq!(stream.receive_replies().await.unwrap()[0].id, 2);
+    }
+
+    #[tokio::test]
+    async fn replies_for_many_streams_are_delivered_before_another_task_runs() {
+        let threads = ClientThreads::start(0, Duration::ZERO).unwrap();
+        let (events, _receiver) = EventSender::create_channel();
+        let (queue, replies) = ShardQueue::start(events, &threads.get_spawner());
+        let count_first_deliveries = async move {
+            let streams: Vec<_> = (0..1000).map(|_| queue.open_stream()).collect();
+            streams.iter().for_each(|stream| replies.send_replies(ClientId(stream.key.data().as_ffi()), Vec::new()));
+            while streams[0].replies.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            streams.iter().filter(|stream| !stream.replies.is_empty()).count()
+        };
+        assert_eq!(tokio::spawn(count_first_deliveries).await.unwrap(), 1000);
     }
 
     #[tokio::test]
