@@ -8,6 +8,8 @@ use twinlog_consensus::{ProcessId, RecordCallLimits, RecordConfig, StoreId};
 const SLOW_CALL_BUDGET: usize = 64;
 /// A queue in the store may space the probes of all nodes down to this rate per second, or to a lower budget.
 const MIN_PROBE_RATE: u32 = 25_000;
+/// The same for each relay. A node takes its own wait for a core for a queue, so a lower rate delays the writes of a busy machine.
+const MIN_PROBE_RATE_PER_RELAY: u32 = 16_000;
 
 /// How often a node writes its record. The default is that of the CAS service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +24,7 @@ pub struct RecordSchedule {
     pub is_budget_strict: bool,
     /// Whether the store delays periodic writes, so that they share flushes.
     pub can_defer_writes: bool,
+    pub relay_count: u32,
     /// The time between two such calls of a node in a small cluster.
     pub min_call_spacing: Duration,
     /// For how long after a confirmed record a solo leader commits without another one.
@@ -36,6 +39,7 @@ impl Default for RecordSchedule {
             solo_call_budget: 100_000,
             is_budget_strict: false,
             can_defer_writes: true,
+            relay_count: 0,
             min_call_spacing: Duration::ZERO,
             contact_grace: Duration::ZERO,
         }
@@ -61,6 +65,11 @@ impl RecordSchedule {
     /// Returns the settings of the guard of such a node.
     pub fn create_config(self, process_id: ProcessId, store_id: StoreId, node_count: usize) -> RecordConfig {
         let budget_spacing = self.get_budget_spacing(node_count);
+        let get_spacing = |rate: u32| Duration::from_secs(node_count as u64) / rate;
+        let max_probe_spacing = match self.relay_count {
+            0 => budget_spacing.max(get_spacing(MIN_PROBE_RATE)),
+            relay_count => get_spacing(MIN_PROBE_RATE_PER_RELAY.saturating_mul(relay_count)),
+        };
         RecordConfig {
             process_id,
             store_id,
@@ -69,9 +78,10 @@ impl RecordSchedule {
             probe_spacing: if self.is_budget_strict { budget_spacing } else { Duration::ZERO },
             contact_grace: self.contact_grace,
             limits: RecordCallLimits {
-                max_probe_spacing: budget_spacing.max(Duration::from_secs(node_count as u64) / MIN_PROBE_RATE),
+                max_probe_spacing,
                 max_slow_probes: if self.is_budget_strict { 1 } else { Self::get_slow_call_limit(node_count) },
                 may_defer_writes: self.can_defer_writes,
+                has_relays: self.relay_count > 0,
             },
         }
     }

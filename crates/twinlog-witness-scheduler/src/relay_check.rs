@@ -1,12 +1,9 @@
 //! Which readings of its record a node accepts from a relay.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
-use twinlog_consensus::{MonotonicTime, RecordKey, RecordReading, RecordRequest, RecordStamp, RegisterVersion};
+use twinlog_consensus::{RecordKey, RecordReading, RecordRequest, RecordStamp, RegisterVersion};
 
-/// A node uses no relay once its own calls on the record have had no answer for this long. It could otherwise commit for
-/// ever without writing its record, and an old copy of its disk would look current (R17).
-const STORE_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A reading that more writes have overtaken is repeated at the store.
 const MAX_KNOWN_STAMPS: usize = 64;
 
@@ -24,8 +21,6 @@ pub struct RelayCheck {
     confirmed_counter: u64,
     /// The latest stamps that were sent to the store, oldest first.
     sent_stamps: VecDeque<RecordStamp>,
-    /// When the first call after the store's latest reply was sent.
-    unanswered_since: Option<MonotonicTime>,
 }
 
 /// A read that may go to a relay.
@@ -37,7 +32,7 @@ pub struct RelayedRead {
 
 impl RelayCheck {
     /// Reports a call that goes to the store itself.
-    pub fn record_store_call(&mut self, now: MonotonicTime, key: RecordKey, request: &RecordRequest) {
+    pub fn record_store_call(&mut self, key: RecordKey, request: &RecordRequest) {
         if let Some(record) = request.find_written_record() {
             if self.key != Some(key) {
                 *self = Self { key: Some(key), ..Self::default() };
@@ -47,9 +42,6 @@ impl RelayCheck {
             }
             self.sent_stamps.push_back(record.stamp);
         }
-        if self.key == Some(key) {
-            self.unanswered_since.get_or_insert(now);
-        }
     }
 
     /// Reports the reply to such a call.
@@ -58,14 +50,12 @@ impl RelayCheck {
             let counter = reading.stored.as_ref().map_or(0, |stored| stored.record.stamp.counter);
             self.confirmed_counter = self.confirmed_counter.max(counter);
             self.identity_version.clone_from(&reading.identity_version);
-            self.unanswered_since = None;
         }
     }
 
-    /// Returns the read of the node's record that may go to a relay at `now`, or `None` if reads must go to the store.
-    pub fn start_read(&self, now: MonotonicTime) -> Option<RelayedRead> {
-        let is_store_silent = self.unanswered_since.is_some_and(|time| now >= time + STORE_SILENCE_TIMEOUT);
-        let key = self.key.filter(|_| self.identity_version.is_some() && !is_store_silent)?;
+    /// Returns the read of the node's record that may go to a relay, or `None` if reads must go to the store.
+    pub fn start_read(&self) -> Option<RelayedRead> {
+        let key = self.key.filter(|_| self.identity_version.is_some())?;
         Some(RelayedRead { key, min_counter: self.confirmed_counter })
     }
 

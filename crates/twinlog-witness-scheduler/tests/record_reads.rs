@@ -20,7 +20,7 @@ fn convert_milliseconds(milliseconds: u64) -> MonotonicTime {
 
 fn create_reading(record: Option<NodeRecord>) -> RecordReading {
     let stored = record.map(|record| VersionedRecord { record, version: RegisterVersion("record".into()) });
-    RecordReading { stored, identity_version: Some(RegisterVersion("identity".into())), service_time: Duration::ZERO }
+    RecordReading { stored, identity_version: Some(RegisterVersion("identity".into())), service_time: Duration::ZERO, is_relayed: false }
 }
 
 /// Offers a request every 10 µs for a second, and returns the number of batches and the longest wait for one.
@@ -65,14 +65,14 @@ fn request_starts_at_once_unless_a_batch_is_in_flight() {
 fn relay_confirms_only_what_the_node_has_exchanged_with_the_store() {
     let create_record = |counter, nonce| NodeRecord { stamp: RecordStamp { counter, nonce }, ..NodeRecord::default() };
     let create_write = |counter| RecordRequest::Write { expected_version: None, record: create_record(counter, 1) };
-    let (mut check, now) = (RelayCheck::default(), convert_milliseconds(0));
+    let mut check = RelayCheck::default();
     for counter in [1, 2] {
-        assert_eq!(check.start_read(now).is_some(), counter > 1);
-        check.record_store_call(now, KEY, &create_write(counter));
+        assert_eq!(check.start_read().is_some(), counter > 1);
+        check.record_store_call(KEY, &create_write(counter));
         check.record_store_reading(KEY, &create_reading(Some(create_record(counter, 1))));
     }
-    let read = check.start_read(now).unwrap();
-    check.record_store_call(now, KEY, &create_write(3));
+    let read = check.start_read().unwrap();
+    check.record_store_call(KEY, &create_write(3));
     let current = create_reading(Some(create_record(2, 1)));
     for (reading, is_expected) in [
         (current.clone(), true),
@@ -85,8 +85,97 @@ fn relay_confirms_only_what_the_node_has_exchanged_with_the_store() {
     ] {
         assert_eq!(check.is_expected_reading(read, &reading), is_expected, "{reading:?}");
     }
-    assert!(check.start_read(convert_milliseconds(499)).is_some());
-    assert!(check.start_read(convert_milliseconds(500)).is_none(), "the store has not answered the write");
+}
+
+/// The calls of a node that has a relay, and appends an entry or gets a read every millisecond.
+#[derive(Default)]
+struct RelayedLoad {
+    /// When the last write was sent that has reached the store.
+    recorded_at_ms: u64,
+    /// When the last probe was sent that has confirmed a round.
+    confirmed_at_ms: u64,
+    direct_read_times_ms: Vec<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RelayFault {
+    /// From this time in ms on, the node reaches only its relay.
+    CutFromStore(u64),
+    /// From this time in ms on, the relay refuses connections.
+    DeadRelay(u64),
+    /// From this time in ms on, the relay answers nothing.
+    HungRelay(u64),
+}
+
+/// Runs one of 600 nodes with the budgets of etcd for 12 s. The store answers a read after 5 ms, and a write after 40.
+fn run_relayed_load(has_entries: bool, fault: RelayFault) -> RelayedLoad {
+    let schedule =
+        RecordSchedule { record_budget: 200, solo_call_budget: 5000, relay_count: 2, ..RecordSchedule::default() };
+    let config = schedule.create_config(ProcessId { replica_id: KEY.replica_id, boot_id: BootId(1) }, KEY.store_id, 600);
+    let mut guard = RollbackGuard::new(config, RecordState::default(), true);
+    let (mut load, mut stored) = (RelayedLoad::default(), None);
+    let mut replies: Vec<(u64, u64, CounterCallId, RecordReading)> = Vec::new();
+    for time_ms in 1..12_000 {
+        let (now, mut outputs) = (convert_milliseconds(time_ms), Vec::new());
+        let mut context = RecordContext { now, unix_ms: 0, nonce: 1, outputs: &mut outputs };
+        for (_, sent_at_ms, call_id, reading) in replies.extract_if(.., |(reply_ms, ..)| *reply_ms == time_ms) {
+            let confirmed_round = guard.get_confirmed_round();
+            guard.handle_reply(&mut context, call_id, Some(reading));
+            if guard.get_confirmed_round() > confirmed_round {
+                load.confirmed_at_ms = sent_at_ms;
+            }
+        }
+        if has_entries {
+            guard.request_round_for_entries();
+        } else {
+            guard.request_round(guard.get_next_round());
+        }
+        guard.handle_timeout(now);
+        guard.start_due_probe(&mut context);
+        guard.start_due_work(&mut context);
+        guard.handle_saves_durable();
+        guard.start_due_work(&mut context);
+        for output in outputs {
+            let RecordOutput::Call { call_id, request } = output else { continue };
+            let is_relayed = call_id.may_use_relay() && !matches!(fault, RelayFault::DeadRelay(ms) if time_ms >= ms);
+            let record = request.find_written_record().cloned();
+            match fault {
+                RelayFault::CutFromStore(start_ms) if time_ms >= start_ms && !is_relayed => continue,
+                RelayFault::HungRelay(start_ms) if time_ms >= start_ms && is_relayed => continue,
+                _ if record.is_some() => (load.recorded_at_ms, stored) = (time_ms, record.clone()),
+                _ if !is_relayed => load.direct_read_times_ms.push(time_ms),
+                _ => {}
+            }
+            let reading = RecordReading { is_relayed, ..create_reading(stored.clone()) };
+            replies.push((time_ms + if record.is_some() { 40 } else { 5 }, time_ms, call_id, reading));
+        }
+    }
+    load
+}
+
+#[test]
+fn relay_confirms_nothing_once_the_next_record_is_due() {
+    for (has_entries, period_ms) in [(true, 750), (false, 3000)] {
+        for start_ms in (4000..7000).step_by(130) {
+            let load = run_relayed_load(has_entries, RelayFault::CutFromStore(start_ms));
+            assert!(load.confirmed_at_ms >= start_ms, "the relay has confirmed nothing in the cut at {start_ms} ms");
+            let age_ms = load.confirmed_at_ms - load.recorded_at_ms;
+            assert!(age_ms < period_ms, "after the cut at {start_ms} ms, a record of {age_ms} ms has sufficed");
+            // The first calls precede the first record.
+            assert!(load.direct_read_times_ms.iter().all(|time_ms| *time_ms < 100), "a probe has left a working relay");
+        }
+    }
+}
+
+#[test]
+fn fallback_from_failed_relays_stays_within_the_budget_of_the_store() {
+    for fault in [RelayFault::DeadRelay(1000), RelayFault::HungRelay(1000)] {
+        let load = run_relayed_load(true, fault);
+        // The probes that start before the first reply of the store cannot know that the relay has failed.
+        let times_ms = Vec::from_iter(load.direct_read_times_ms.into_iter().filter(|time_ms| *time_ms > 1005));
+        assert!(times_ms.len() > 50 && load.confirmed_at_ms > 11_700, "{times_ms:?}");
+        assert!(times_ms.windows(2).all(|pair| pair[1] - pair[0] >= 120), "{times_ms:?}");
+    }
 }
 
 enum Event {

@@ -133,12 +133,9 @@ impl Client {
             // A timer fires up to 2 ms late, which is no latency of the store. So a wait starts now.
             while let Some((kind, mean, arrival_time)) = next_arrival.filter(|arrival| arrival.2 <= time) {
                 next_arrival = Some((kind, mean, arrival_time + draw_interval(mean)));
-                let round = self.guard.get_next_round();
                 let write_id = (kind == StepKind::Write).then(|| self.guard.request_write_for_commit(now));
-                if write_id.is_none() {
-                    self.guard.request_round(round);
-                    self.guard.shorten_period();
-                }
+                let round =
+                    if write_id.is_none() { self.guard.request_round_for_entries() } else { self.guard.get_next_round() };
                 waits.push_back((time, round, write_id));
             }
             self.guard.handle_timeout(now);

@@ -204,7 +204,8 @@ impl WitnessConfig {
         let (solo_call_budget, contact_grace) = (self.get_probe_config().probe_budget, self.contact_grace);
         // S3 bills and throttles requests without becoming slower first. Relays keep to the budget themselves.
         let is_budget_strict = self.backend == Backend::S3 || (self.probe_budget.is_some() && self.relays.is_empty());
-        let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, ..RecordSchedule::default() };
+        let relay_count = if self.backend == Backend::S3 { 0 } else { self.relays.len() as u32 };
+        let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, relay_count, ..RecordSchedule::default() };
         let base = RecordSchedule { can_defer_writes: false, ..cas };
         let schedule = match self.backend {
             Backend::Cas => cas,

@@ -234,6 +234,7 @@ impl Simulation {
             probe_config: witness.get_probe_config(),
             record_schedule: RecordSchedule {
                 min_call_spacing: self.config.min_call_spacing,
+                relay_count: self.config.relay_count,
                 ..witness.get_record_schedule()
             },
             process_id,

@@ -98,10 +98,10 @@ impl Simulation {
     /// Sends `call` to a relay and returns true, or records that it goes to the store.
     pub(crate) fn try_relay_call(&mut self, process: ProcessKey, call: &StoreCall) -> bool {
         let (StoreCall::Record(call_id, request), 1..) = (call, self.config.relay_count) else { return false };
-        let (client, now) = (self.store.get_relay_client(process), MonotonicTime(0) + self.now);
-        let may_use_relay = call_id.is_probe() && self.now >= client.next_selection_time;
-        let Some(read) = client.check.start_read(now).filter(|read| may_use_relay && read.key == call_id.key) else {
-            client.check.record_store_call(now, call_id.key, request);
+        let client = self.store.get_relay_client(process);
+        let may_use_relay = call_id.may_use_relay() && self.now >= client.next_selection_time;
+        let Some(read) = client.check.start_read().filter(|read| may_use_relay && read.key == call_id.key) else {
+            client.check.record_store_call(call_id.key, request);
             return false;
         };
         client.pending_reads.push((*call_id, self.now));
@@ -159,7 +159,7 @@ impl Simulation {
             RelayEvent::ReceiveReadings(batch, readings) => {
                 relay.queue.complete_batch(now, MonotonicTime(0) + batch.start_time);
                 for (read, reading) in batch.reads.into_iter().zip(readings) {
-                    let reading = RecordReading { service_time: self.now - read.arrival_time, ..reading };
+                    let reading = RecordReading { service_time: self.now - read.arrival_time, is_relayed: true, ..reading };
                     let receiver = Target::Node(read.process.node_id);
                     let event = RelayEvent::DeliverReading(read, batch.start_time, reading);
                     self.send_message(host, receiver, Event::Relay(index, event));

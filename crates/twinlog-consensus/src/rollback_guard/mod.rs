@@ -74,13 +74,14 @@ pub struct CounterCallId {
     round: RecordRound,
     sent_at: MonotonicTime,
     is_probe: bool,
+    may_use_relay: bool,
     is_deferrable: bool,
 }
 
 impl CounterCallId {
-    /// Returns whether the call is a read that overlaps others. Only such a read may pass through a relay.
-    pub fn is_probe(&self) -> bool {
-        self.is_probe
+    /// Returns whether the call is a read that may pass through a relay.
+    pub fn may_use_relay(&self) -> bool {
+        self.may_use_relay
     }
 }
 
@@ -129,6 +130,7 @@ pub struct RecordReading {
     pub identity_version: Option<RegisterVersion>,
     /// The time from the arrival of the call at a relay or a process of the store until its reply, or zero if that is unknown.
     pub service_time: Duration,
+    pub is_relayed: bool,
 }
 
 /// How the node must treat the register replies that came with a reading.
@@ -206,11 +208,12 @@ pub struct RecordCallLimits {
     /// The most probes in flight to a slow store. At least 1.
     pub max_slow_probes: u32,
     pub may_defer_writes: bool,
+    pub has_relays: bool,
 }
 
 impl Default for RecordCallLimits {
     fn default() -> Self {
-        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, may_defer_writes: false }
+        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, may_defer_writes: false, has_relays: false }
     }
 }
 

@@ -192,12 +192,7 @@ impl RecordWaits {
         for request_id in epoch_batch.map(|batch| batch.request).into_iter().chain(self.urgent_request_id.take()) {
             guard.expedite_write(request_id);
         }
-        self.probes.submit_positions(now, start_bytes, || {
-            let round = guard.get_next_round();
-            guard.request_round(round);
-            guard.shorten_period();
-            round
-        });
+        self.probes.submit_positions(now, start_bytes, || guard.request_round_for_entries());
     }
 
     /// Returns the next effect of what `guard` has confirmed. Drain it after each call of the guard that can start a round.

@@ -15,9 +15,9 @@ use crate::{Operation, Outcome, StoreError, Witness, WitnessError, witness::get_
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Witness {
-    /// Makes a call of the node's [`twinlog_consensus::RollbackGuard`]. Only its probes use a relay.
+    /// Makes a call of the node's [`twinlog_consensus::RollbackGuard`]. The guard decides which may use a relay.
     pub async fn execute_guard_call(&self, call_id: CounterCallId, request: RecordRequest) -> Option<RecordReading> {
-        if call_id.is_probe() {
+        if call_id.may_use_relay() {
             self.probe_record(call_id.key).await
         } else {
             self.execute_record_call(call_id.key, request).await

@@ -67,5 +67,5 @@ pub(crate) fn convert_record_outcomes(
         Outcome::Unknown(error) => return Err(error),
         Outcome::Written(_) | Outcome::Conflict => return Err(StoreError::new_mismatch()),
     };
-    Ok(RecordReading { stored, identity_version, service_time: Duration::ZERO })
+    Ok(RecordReading { stored, identity_version, service_time: Duration::ZERO, is_relayed: false })
 }

@@ -11,7 +11,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use twinlog_consensus::{MonotonicTime, RecordKey, RecordReading, RecordRequest};
+use twinlog_consensus::{RecordKey, RecordReading, RecordRequest};
 use twinlog_core::Backoff;
 use twinlog_net::Network;
 use twinlog_proto::v1::{
@@ -50,7 +50,6 @@ pub struct RelayClient {
     addresses: Vec<String>,
     prefix: String,
     overtaking_margin: Duration,
-    origin: Instant,
     check: Mutex<RelayCheck>,
     /// `None` while no relay has passed its test.
     session: watch::Sender<Option<Arc<Session>>>,
@@ -66,7 +65,6 @@ impl RelayClient {
             addresses: config.relays.clone(),
             prefix: config.prefix.clone(),
             overtaking_margin: OVERTAKING_MARGIN + config.get_relay_spacing(),
-            origin: Instant::now(),
             check: Mutex::default(),
             session: watch::Sender::new(None),
             answered_call_time: watch::Sender::new(Instant::now()),
@@ -78,12 +76,12 @@ impl RelayClient {
     }
 
     fn start_read(&self) -> Option<RelayedRead> {
-        self.lock_check().start_read(MonotonicTime(0) + self.origin.elapsed())
+        self.lock_check().start_read()
     }
 
     /// Reports a call that goes to the store itself, and returns its start time.
     pub(crate) fn record_store_call(&self, key: RecordKey, request: &RecordRequest) -> Instant {
-        self.lock_check().record_store_call(MonotonicTime(0) + self.origin.elapsed(), key, request);
+        self.lock_check().record_store_call(key, request);
         Instant::now()
     }
 
@@ -133,7 +131,7 @@ impl RelayClient {
             let reason = "the relay has returned another record or identity than the store; check its [witness] table";
             return Err(StoreError::Unavailable(reason.into()));
         }
-        Ok(RecordReading { service_time, ..reading })
+        Ok(RecordReading { service_time, is_relayed: true, ..reading })
     }
 
     /// Keeps a working connection open, so that the first read of a failover need not wait for one.
@@ -174,7 +172,7 @@ impl RelayClient {
     async fn check_session(&self, session: &Session, is_connected: bool, store: &dyn Store) -> Result<(), StoreError> {
         let read_record = async || match self.start_read() {
             Some(read) => self.send_read(session, read).await.map(drop),
-            None => Err(StoreError::Unavailable("the store does not answer this node".into())),
+            None => Err(StoreError::Unavailable("the store has not returned the record of this node yet".into())),
         };
         if !is_connected {
             read_record().await?;

@@ -67,9 +67,8 @@ fn relay_without_the_store_lets_no_write_be_acknowledged() -> TestResult {
 #[test]
 fn node_that_reaches_only_its_relay_serves_nothing() -> TestResult {
     run_relay_script(|simulation| {
-        simulation.take_statistics();
-        assert!(read_on_node(simulation)?);
         let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
+        simulation.take_statistics();
         assert_refuses_service(simulation, NODE_A)?;
         assert!(simulation.take_statistics().get_count("relayed_reads") > 0);
         simulation.end_fault(cut);
@@ -92,13 +91,37 @@ fn count_record_calls(simulation: &mut Simulation) -> Result<[u64; 2], twinlog_s
 fn busy_node_stops_reading_through_its_relay_once_it_cannot_write_its_record() -> TestResult {
     run_relay_script(|simulation| {
         let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
-        // The period, and the silence after which a node uses no relay.
-        let deadline = simulation.get_time() + SECOND * 8 / 5;
+        // The record is at most a period old.
+        let deadline = simulation.get_time() + SECOND;
+        assert!(read_on_node(simulation)?);
         while read_on_node(simulation)? {
             assert!(simulation.get_time() < deadline);
         }
         simulation.end_fault(cut);
         assert_acknowledges_without_delay(simulation)
+    })
+}
+
+#[test]
+fn relay_lets_no_write_with_a_holder_commit_later_than_a_quarter_period_after_the_record() -> TestResult {
+    (0..8).try_for_each(|seed| {
+        let config = SimulationConfig { relay_count: 1, request_rate: 0.0, ..SimulationConfig::new(seed, 4, 1) };
+        let mut simulation = start_cluster(config)?;
+        let [leader, follower] = simulation.find_pair(0).expect("the group is paired");
+        simulation.start_fault(Fault::Kill { node_id: follower });
+        wait_until_solo(&mut simulation, leader)?;
+        let load_end_time = simulation.get_time() + SECOND + SECOND * seed as u32 / 32;
+        while simulation.get_time() < load_end_time {
+            assert_eq!(append_on_node(&mut simulation, leader)?, Ok(1));
+        }
+        simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
+        let (deadline, mut start_time) = (simulation.get_time() + SECOND / 4, simulation.get_time());
+        assert_eq!(append_on_node(&mut simulation, leader)?, Ok(1), "the relay has confirmed no write in the cut");
+        while append_on_node(&mut simulation, leader)?.is_ok() {
+            assert!(start_time < deadline, "a write is acknowledged {:?} too late", start_time - deadline);
+            start_time = simulation.get_time();
+        }
+        simulation.finish().map(drop)
     })
 }
 

@@ -70,6 +70,9 @@ impl RollbackGuard {
                 let latency = context.now.duration_since(call_id.sent_at).saturating_sub(deferral).min(MAX_ROUND_TRIP);
                 self.round_trip = latency.max(self.round_trip * 3 / 4);
                 self.update_typical_round_trip(context.now, call_id, latency, reading.service_time);
+                if call_id.may_use_relay {
+                    self.relay_use.is_unavailable = !reading.is_relayed;
+                }
                 self.handle_reading(context, call_id, reading);
             }
             None if is_awaited => self.fail_call(context.now),

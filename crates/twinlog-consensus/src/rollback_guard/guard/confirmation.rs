@@ -77,11 +77,18 @@ impl RollbackGuard {
         self.call.take_if(|call| call.is_read && can_replace_read);
     }
 
-    /// Shortens the current period, because entries commit in a tail epoch. That narrows the window in which only the
-    /// holder shows a rollback of this disk.
-    pub fn shorten_period(&mut self) {
-        let interval = (self.config.period / TAIL_WRITES_PER_PERIOD).max(self.config.call_spacing);
-        self.next_write_at = self.next_write_at.min(self.last_proposal_at + interval);
+    /// Requests the round for the entries of tail epochs that were just appended, and returns it. It also shortens the current
+    /// period, which narrows the window in which only the holder shows a rollback of this disk.
+    pub fn request_round_for_entries(&mut self) -> RecordRound {
+        let round = self.get_next_round();
+        self.request_round(round);
+        self.relay_use.entry_round = round;
+        self.next_write_at = self.next_write_at.min(self.last_proposal_at + self.get_tail_period());
+        round
+    }
+
+    pub(super) fn get_tail_period(&self) -> Duration {
+        (self.config.period / TAIL_WRITES_PER_PERIOD).max(self.config.call_spacing)
     }
 
     /// Returns whether the store has confirmed the write of `request_id`, or a later one.

@@ -3,13 +3,14 @@
 mod calls;
 mod confirmation;
 mod probes;
+mod relays;
 mod transit;
 mod verdict;
 
 use std::{collections::VecDeque, time::Duration};
 
 pub use self::confirmation::WriteRequestId;
-use self::{confirmation::Requests, probes::SentProbe, transit::TransitEstimate};
+use self::{confirmation::Requests, probes::SentProbe, relays::RelayUse, transit::TransitEstimate};
 use crate::{
     CounterCallId, DiskCheckResult, InactiveReason, MonotonicTime, RecordConfig, RecordKey, RecordRequest, RecordStamp,
     RecordState, StoreLoss, VersionedRecord,
@@ -52,6 +53,7 @@ pub struct RollbackGuard {
     /// Follows a lower latency at once, and a higher one slowly.
     typical_round_trip: Duration,
     transit: TransitEstimate,
+    relay_use: RelayUse,
     requests: Requests,
     /// When the latest call was sent that has confirmed a write of this process.
     last_confirmed_at: Option<MonotonicTime>,
@@ -125,6 +127,7 @@ impl RollbackGuard {
             round_trip: Duration::ZERO,
             typical_round_trip: Duration::ZERO,
             transit: TransitEstimate::default(),
+            relay_use: RelayUse::default(),
             requests: Requests::default(),
             last_confirmed_at: None,
             failure_count: 0,
@@ -161,7 +164,7 @@ impl RollbackGuard {
         (self.newest, self.store_loss, self.proposal, self.call) = (None, None, None, None);
         (self.rollback_test, self.last_read_at, self.unconfirmed_proposal_count) = (None, None, 0);
         self.requests.reset_counters();
-        self.last_confirmed_at = None;
+        (self.last_confirmed_at, self.relay_use.recorded_at) = (None, None);
         self.is_observation_current = false;
         (self.next_read_at, self.next_write_at) = (MonotonicTime(0), MonotonicTime(0));
     }
@@ -175,6 +178,7 @@ impl RollbackGuard {
             round,
             sent_at: now,
             is_probe: false,
+            may_use_relay: false,
             is_deferrable: false,
         }
     }

@@ -29,7 +29,11 @@ impl RollbackGuard {
             self.requests.started_round = round;
             let timeout = if self.is_store_slow() { self.get_requested_call_timeout() } else { PROBE_TIMEOUT };
             self.last_probe = SentProbe { round, sent_at: now, deadline: now + timeout };
-            let call_id = CounterCallId { is_probe: true, ..self.create_call_id(now) };
+            let may_use_relay = self.may_use_relay(now);
+            if may_use_relay {
+                self.schedule_early_write();
+            }
+            let call_id = CounterCallId { is_probe: true, may_use_relay, ..self.create_call_id(now) };
             context.outputs.push(RecordOutput::Call { call_id, request: RecordRequest::Read });
         }
     }
@@ -88,7 +92,7 @@ impl RollbackGuard {
     }
 
     fn get_probe_spacing(&self) -> Duration {
-        self.transit.get_spacing().max(self.config.probe_spacing)
+        self.transit.get_spacing().max(self.config.probe_spacing).max(self.get_fallback_spacing(self.last_probe.sent_at))
     }
 
     /// Returns the time until which a requested round is left to the probes.

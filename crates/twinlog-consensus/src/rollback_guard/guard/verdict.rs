@@ -163,6 +163,9 @@ impl RollbackGuard {
             context.outputs.push(RecordOutput::Save(self.state.clone()));
         }
         let own_write = newly_confirmed.filter(|record| record.boot_id == self.config.process_id.boot_id);
+        if own_write.is_some() && self.state.proposed_stamps.is_empty() && self.config.limits.has_relays {
+            self.relay_use.recorded_at = Some(self.last_proposal_at);
+        }
         match (self.standing, own_write) {
             (Standing::Claimed, Some(record)) => {
                 if self.claimed_stamps.len() == MAX_CLAIMED_STAMPS {

@@ -475,7 +475,7 @@ impl RecordWorld {
         let store = call.outcome.as_ref().ok_or("the call has not been executed")?;
         let stored = store.record.clone().map(|record| VersionedRecord { version: compute_version(&record), record });
         let identity_version = (!store.is_revoked).then(|| RegisterVersion("".into()));
-        let reading = RecordReading { stored, identity_version, service_time: Duration::ZERO };
+        let reading = RecordReading { stored, identity_version, service_time: Duration::ZERO, is_relayed: false };
         let (trust, outputs) = self.call_writer(index, |writer, context| match call.request {
             None => Some(writer.handle_reading(context, call.call_id, reading)),
             Some(_) => {
