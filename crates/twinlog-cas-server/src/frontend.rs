@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -14,7 +15,6 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
-use prost::Message;
 use tokio::{
     sync::{Semaphore, SetOnce, watch},
     time::{Instant, timeout},
@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use twinlog_net::{ConnectionInfo, Permission, Role};
 use twinlog_proto::v1::{
-    WitnessOperations, WitnessQuorumRead, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
+    WitnessLeader, WitnessOperations, WitnessQuorumRead, WitnessRelayedRead, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
     witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
 use twinlog_witness::cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
@@ -37,7 +37,7 @@ use crate::{
     peer_monitor::PeerMonitor,
     probes::confirm_probes,
     raft::Peers,
-    raft_types::PeerMessage,
+    raft_types::{LeaderId, PeerMessage},
     record_reads::{answer_reads, is_record_read},
     request_batcher::{BatchedRequest, RequestBatcher},
     watchdog::SuspensionReason,
@@ -60,7 +60,7 @@ pub struct Frontend {
     probes: RequestBatcher<()>,
     record_reads: RequestBatcher<WitnessOperations>,
     /// Set once the Raft member runs. Until then the process must already report its log position.
-    pub executor: SetOnce<Executor>,
+    pub executor: SetOnce<Arc<Executor>>,
     pub suspension_reason: watch::Sender<Option<SuspensionReason>>,
     /// Ends the requests in progress.
     pub stopped: CancellationToken,
@@ -101,6 +101,7 @@ impl Frontend {
                     self.wait_for_executor().await?.execute_as_leader(operations).await
                 }
                 Request::Replicate(message) => self.handle_peer_message(&message).await?,
+                Request::RelayedRead(read) => self.answer_relayed_read(read).await,
                 Request::Probe(_)
                 | Request::GetStatus(_)
                 | Request::GetRelayStatus(_)
@@ -108,7 +109,7 @@ impl Frontend {
                 | Request::QuorumRead(_) => unreachable!("answered without a task"),
             })
         };
-        result.await.unwrap_or_else(|error: std::io::Error| Reply::Unavailable(error.to_string()))
+        result.await.unwrap_or_else(|error: io::Error| Reply::Unavailable(error.to_string()))
     }
 
     fn explain_missing_leader(&self, reply: Reply) -> Reply {
@@ -123,6 +124,34 @@ impl Frontend {
         }
     }
 
+    /// A request without operations asks for the vote of a follower, so that no process can count twice.
+    async fn answer_relayed_read(&self, WitnessRelayedRead { leader, operations }: WitnessRelayedRead) -> Reply {
+        let leader = leader.unwrap_or_default();
+        let Some(operations) = operations else {
+            return self.answer_quorum_read(WitnessQuorumRead {
+                sender_index: leader.index,
+                sender_boot_id: leader.boot_id,
+                term: leader.term,
+                leader_index: leader.index,
+                operations: None,
+            });
+        };
+        let reply = match self.executor.get().filter(|_| self.find_own_leadership() == Some(leader)) {
+            Some(executor) => {
+                self.record_read_count.fetch_add(1, Ordering::Relaxed);
+                executor.read_for_relay(LeaderId { term: leader.term, node_id: self.index }, operations).await
+            }
+            None => None,
+        };
+        reply.unwrap_or(Reply::NotLeader(Default::default()))
+    }
+
+    fn find_own_leadership(&self) -> Option<WitnessLeader> {
+        let executor = self.executor.get().filter(|_| self.can_batch_reads())?;
+        let leader_id = executor.member.get_voted_leader().filter(|leader_id| leader_id.node_id == self.index)?;
+        Some(WitnessLeader { term: leader_id.term, index: self.index, boot_id: executor.peers.get_boot_id() })
+    }
+
     /// The injected rate limit is a queue of single requests at the leader, so it turns the batches off, and its
     /// delay is no service time.
     fn can_batch_reads(&self) -> bool {
@@ -130,7 +159,7 @@ impl Frontend {
     }
 
     /// Answers the reads of node records, for ever.
-    pub async fn answer_record_reads(self: Arc<Self>) -> Infallible {
+    pub async fn answer_record_reads(self: Arc<Self>) -> io::Result<Infallible> {
         let answer_batch = |reads| {
             let frontend = self.clone();
             async move {
@@ -143,7 +172,7 @@ impl Frontend {
         self.record_reads.answer_batches(answer_batch).await
     }
 
-    async fn handle_peer_message(&self, bytes: &[u8]) -> std::io::Result<Reply> {
+    async fn handle_peer_message(&self, bytes: &[u8]) -> io::Result<Reply> {
         let (message, sender_boot_id): (PeerMessage, _) = decode_extended(bytes)?;
         if message.target_index != self.index {
             return Ok(Reply::Refused(format!(
@@ -157,13 +186,13 @@ impl Frontend {
             return encode_extended(&(position, details), &self.monitor.get_report_extension()).map(Reply::Replication);
         };
         let executor = self.wait_for_executor().await?;
-        self.monitor.check_sender(sender_index, sender_boot_id).map_err(std::io::Error::other)?;
+        self.monitor.check_sender(sender_index, sender_boot_id).map_err(io::Error::other)?;
         executor.member.handle_message(message.body).await.map(Reply::Replication)
     }
 
-    async fn wait_for_executor(&self) -> std::io::Result<&Executor> {
+    async fn wait_for_executor(&self) -> io::Result<&Arc<Executor>> {
         let executor = timeout(START_TIMEOUT, self.executor.wait()).await;
-        executor.map_err(|_| std::io::Error::other(self.describe_unavailability()))
+        executor.map_err(|_| io::Error::other(self.describe_unavailability()))
     }
 
     fn get_leader(&self, max_age: Duration) -> Option<u64> {
@@ -179,7 +208,7 @@ impl Frontend {
     }
 
     /// Answers the accepted probes, for ever.
-    pub async fn answer_probes(self: Arc<Self>, peers: Peers) -> Infallible {
+    pub async fn answer_probes(self: Arc<Self>, peers: Peers) -> io::Result<Infallible> {
         let answer_batch = |probes: Vec<BatchedRequest<()>>| {
             let (frontend, peers) = (self.clone(), peers.clone());
             async move {
@@ -267,13 +296,15 @@ impl Service for Frontend {
             // Raft limits its own messages, and clients must not be able to crowd them out.
             Ok(request @ Request::Replicate(_)) => (ReplyClass::Internal, None, request),
             Ok(request) => {
-                let (Request::Execute(operations) | Request::ExecuteAsLeader(operations)) = &request else { return };
-                let class = if matches!(request, Request::Execute(_)) {
-                    self.count_operations(operations)
-                } else {
-                    ReplyClass::Internal
+                let class = match &request {
+                    Request::Execute(operations)
+                    | Request::RelayedRead(WitnessRelayedRead { operations: Some(operations), .. }) => {
+                        self.count_operations(operations)
+                    }
+                    Request::RelayedRead(_) => ReplyClass::Client,
+                    _ => ReplyClass::Internal,
                 };
-                let cost = (operations.encoded_len() + REQUEST_OVERHEAD_BYTES) as u32;
+                let cost = (request.encoded_len() + REQUEST_OVERHEAD_BYTES) as u32;
                 let Ok(permit) = self.request_budget.clone().try_acquire_many_owned(cost) else {
                     let reason = format!("the requests in progress exceed {REQUEST_BUDGET_BYTES} bytes");
                     return send_reply(class, Reply::Unavailable(reason));
@@ -323,6 +354,7 @@ impl Service for Frontend {
             cas_count: self.cas_count.load(Ordering::Relaxed),
             probe_count: self.probe_count.load(Ordering::Relaxed),
             process_index: Some(self.index),
+            leader: self.find_own_leadership().filter(|_| leader == Some(self.index)),
         }
     }
 
@@ -358,9 +390,9 @@ pub fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<R
     let request = request.kind.ok_or("the request has no kind")?;
     let is_relay = info.role == Some(Role::Relay);
     let permission = match &request {
-        Request::Probe(_) | Request::GetStatus(_) if is_relay => None,
+        Request::Probe(_) | Request::GetStatus(_) | Request::RelayedRead(_) if is_relay => None,
         Request::Execute(operations) if is_relay && is_record_read(operations) => None,
-        Request::Probe(_) | Request::GetStatus(_) | Request::GetRelayStatus(_) | Request::Execute(_) => {
+        Request::Probe(_) | Request::GetStatus(_) | Request::GetRelayStatus(_) | Request::Execute(_) | Request::RelayedRead(_) => {
             Some(Permission::UseWitness)
         }
         Request::Ping(_) | Request::ExecuteAsLeader(_) | Request::Replicate(_) | Request::QuorumRead(_) => {
@@ -372,6 +404,12 @@ pub fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<R
         validate_request(operations)?;
         if !is_read_only(operations) {
             return Err("a quorum_read contains a write".into());
+        }
+    }
+    if let Request::RelayedRead(WitnessRelayedRead { operations: Some(operations), .. }) = &request {
+        validate_request(operations)?;
+        if !is_record_read(operations) {
+            return Err("a relayed_read may only read node records and identities".into());
         }
     }
     if let Request::Execute(operations) | Request::ExecuteAsLeader(operations) = &request {

@@ -6,9 +6,10 @@
 //! when a process may take part in Raft, from its `marker` and the reports of `peer_monitor`.
 //!
 //! Reads of node records take a shorter path: `request_batcher`, `record_reads` and `quorum_read`. `relay` is a separate
-//! kind of process that shares the protocol and the first two.
+//! kind of process that shares the protocol and the first two, and whose reads `relayed_read` answers.
 
 mod admission;
+mod batch_scheduler;
 mod batcher;
 mod config;
 mod connection;
@@ -28,6 +29,7 @@ mod raft;
 mod raft_types;
 mod record_reads;
 mod relay;
+mod relayed_read;
 mod request_batcher;
 mod server;
 mod watchdog;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// After this time the read also takes the path of other requests, which waits for an election and finds the new leader.
-const QUORUM_READ_TIMEOUT: Duration = Duration::from_millis(150);
+pub const QUORUM_READ_TIMEOUT: Duration = Duration::from_millis(150);
 /// Longer than the wait for an election. A forwarded request has no timeout of its own, and a batch holds many requests.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -55,12 +55,19 @@ impl Executor {
                 .await
                 .ok();
         }
+        if !self.confirm_leadership(leader_id).await {
+            return None;
+        }
+        self.member.read_as_leader(leader_id, MAJORITY_TIMEOUT, request.clone())
+    }
+
+    /// Returns whether a second process accepts `leader_id`, which is this process.
+    pub async fn confirm_leadership(&self, leader_id: LeaderId) -> bool {
         let request_confirmations = self
             .peers
             .list_other_peers(self.index)
             .map(|peer| Box::pin(peer.request_quorum_read(self.index, leader_id, WitnessOperations::default())));
-        select_ok(request_confirmations).await.ok()?;
-        self.member.read_as_leader(leader_id, MAJORITY_TIMEOUT, request.clone())
+        select_ok(request_confirmations).await.is_ok()
     }
 
     /// Performs this process's part of the read of another process.

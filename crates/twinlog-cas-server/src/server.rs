@@ -2,12 +2,12 @@
 
 use std::{convert::Infallible, io, sync::Arc};
 
-use tokio_util::task::AbortOnDropHandle;
 use twinlog_net::{Listener, Network};
 
 use crate::{
     ServerConfig, ServerError,
     admission::{DirectoryState, compute_state_id},
+    batch_scheduler::run_in_task,
     connection::accept_connections,
     executor::Executor,
     faults::{RateLimiter, ReplySender},
@@ -82,17 +82,14 @@ impl CasServer {
             self.peers.clone(),
         );
         let frontend = Arc::new(Frontend::new(self.index, monitor, reply_sender));
-        // A task runs on a worker thread, and so saves each batch the wake-ups of the caller's thread.
-        let probe_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_probes(self.peers.clone())));
-        let read_task = AbortOnDropHandle::new(tokio::spawn(frontend.clone().answer_record_reads()));
         let monitoring = serve_monitoring(self.monitoring_listener.take(), frontend.clone());
         let result = tokio::select! {
             Err(error) = monitoring => Err(error),
             () = accept_connections(listener, &frontend) => Err(ServerError::Stopped("the listener has closed".into())),
             Err(error) = self.run_member(&frontend) => Err(error),
             never = frontend.monitor.run() => match never {},
-            Err(error) = probe_task => Err(ServerError::Stopped(error.to_string())),
-            Err(error) = read_task => Err(ServerError::Stopped(error.to_string())),
+            error = run_in_task(frontend.clone().answer_probes(self.peers.clone())) => Err(error),
+            error = run_in_task(frontend.clone().answer_record_reads()) => Err(error),
             never = log_problems(&*frontend) => match never {},
             () = shutdown => Ok(()),
         };
@@ -113,18 +110,20 @@ impl CasServer {
         let member =
             Member::start(self.index, log_store, state_machine, self.peers.clone(), admission.required_log_id).await?;
         let rate_limiter = RateLimiter::new(self.network.get_faults());
-        let _set_only_here = frontend.executor.set(Executor {
+        let _set_only_here = frontend.executor.set(Arc::new(Executor {
             leader_wait: Default::default(),
             index: self.index,
             member,
             peers: self.peers.clone(),
+            confirmations: Default::default(),
             rate_limiter,
             forwarding_failure: Default::default(),
-        });
+        }));
         tracing::info!(index = self.index, directory = ?self.directory, "the witness process has started");
         let executor = frontend.executor.wait().await;
         tokio::select! {
             Err(error) = executor.member.run_maintenance() => Err(error.into()),
+            error = run_in_task(executor.clone().request_confirmations()) => Err(error),
             never = executor.ping_leader() => match never {},
             never = run_watchdog(&frontend.monitor, executor, &frontend.suspension_reason) => match never {},
             Err(error) = self.store_service_id(executor) => Err(error.into()),

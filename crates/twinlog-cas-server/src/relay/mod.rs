@@ -1,9 +1,11 @@
 //! `twinlog witness-relay`: answers the record reads of many nodes with few reads of the store. It keeps no state.
 
+mod parallel_read;
 mod upstream;
 
 use std::{
     convert::Infallible,
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -11,7 +13,6 @@ use std::{
 };
 
 use prometheus_client::{metrics::gauge::ConstGauge, registry::Registry};
-use tokio_util::task::AbortOnDropHandle;
 use twinlog_net::{ConnectionInfo, FaultInjector, Listener, Network};
 use twinlog_proto::v1::{
     WitnessOperations, WitnessReply, WitnessRequest, WitnessStatus, witness_reply::Kind as Reply,
@@ -19,9 +20,10 @@ use twinlog_proto::v1::{
 };
 use twinlog_witness::{WitnessConfig, cas::RELAY_REFUSAL};
 
-use self::upstream::Upstream;
+use self::{parallel_read::ParallelReader, upstream::Upstream};
 use crate::{
     ServerError,
+    batch_scheduler::run_in_task,
     connection::{Service, accept_connections},
     faults::{ReplyClass, ReplyQueue, ReplySender},
     frontend::check_request,
@@ -36,6 +38,7 @@ const MAX_REQUEST_FRAME_BYTES: usize = 1024;
 /// One relay process.
 pub struct Relay {
     upstream: Upstream,
+    parallel_reader: ParallelReader,
     reads: RequestBatcher<WitnessOperations>,
     reply_sender: ReplySender,
     read_count: AtomicU64,
@@ -47,6 +50,7 @@ impl Relay {
     pub fn new(config: &WitnessConfig, network: &Network) -> Result<Self, ServerError> {
         Ok(Self {
             upstream: Upstream::new(config, network)?,
+            parallel_reader: ParallelReader::new(config, network),
             reads: RequestBatcher::new(config.get_relay_spacing()),
             // The injected distance to the witness's site is already in the store's replies.
             reply_sender: ReplySender::new(&FaultInjector::default())?,
@@ -63,22 +67,25 @@ impl Relay {
     ) -> Result<(), ServerError> {
         tracing::info!(address = %listener.get_local_address(), "the relay has started");
         let relay = Arc::new(self);
-        let read_task = AbortOnDropHandle::new(tokio::spawn(relay.clone().answer_record_reads()));
         tokio::select! {
             Err(error) = serve_monitoring(monitoring_listener, relay.clone()) => Err(error),
             () = accept_connections(listener, &relay) => Err(ServerError::Stopped("the listener has closed".into())),
-            Err(error) = read_task => Err(ServerError::Stopped(error.to_string())),
+            error = run_in_task(relay.clone().answer_record_reads()) => Err(error),
+            never = relay.parallel_reader.poll_statuses() => match never {},
             never = relay.upstream.check_members() => match never {},
             never = log_problems(&*relay) => match never {},
             () = shutdown => Ok(()),
         }
     }
 
-    async fn answer_record_reads(self: Arc<Self>) -> Infallible {
+    async fn answer_record_reads(self: Arc<Self>) -> io::Result<Infallible> {
         let answer_batch = |reads| {
             let relay = self.clone();
             async move {
-                let read_keys = |request| relay.upstream.read_keys(request);
+                let read_keys = async |request| match relay.parallel_reader.read_keys(&request).await {
+                    Some(outcomes) => Reply::Outcomes(outcomes),
+                    None => relay.upstream.read_keys(request).await,
+                };
                 answer_reads(reads, &relay.reply_sender, read_keys).await;
             }
         };

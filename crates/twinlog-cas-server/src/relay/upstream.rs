@@ -15,9 +15,9 @@ use twinlog_proto::v1::{
 use twinlog_witness::{Key, Operation, Outcome, StoreError, Witness, WitnessConfig, WitnessError};
 
 /// The time between the probes that keep a connection open, measure its latency and decide on readiness.
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than two waits for a connection, whose error names the cause.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The nodes have long repeated such a read at the store.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -3,6 +3,7 @@
 mod admission;
 mod partial_failures;
 mod record_reads;
+mod relayed_reads;
 
 use std::{sync::Arc, time::Duration};
 

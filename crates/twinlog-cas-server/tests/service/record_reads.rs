@@ -29,9 +29,13 @@ impl RecordReader {
     }
 
     pub async fn start_relay(test: &TestService) -> Self {
+        Self::start_relay_for(test.service.get_addresses()).await
+    }
+
+    pub async fn start_relay_for(endpoints: Vec<String>) -> Self {
         let listener = Network::default().listen("127.0.0.1:0", ConnectionLimits::default()).await.unwrap();
         let relays = vec![listener.get_local_address().to_string()];
-        let config = WitnessConfig { endpoints: test.service.get_addresses(), relays, ..WitnessConfig::default() };
+        let config = WitnessConfig { endpoints, relays, ..WitnessConfig::default() };
         let relay = Relay::new(&config, &Network::default()).unwrap();
         let task = AbortOnDropHandle::new(tokio::spawn(relay.serve(listener, None, std::future::pending())));
         Self { session: Session::new(Network::default(), config.relays, HealthCheck::Relay), _relay: Some(task) }
