@@ -12,6 +12,15 @@ const OUTLIER_MARGIN: Duration = Duration::from_millis(100);
 /// Only a request that is sent this soon after an outlier can confirm it. A later one may meet another outage.
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(1);
 
+/// Returns for how long the first requests of `node_count` nodes in a rack cut can queue in a healthy store: about three for each
+/// node, at 30,000 per second.
+///
+/// A node that repeats a request or opens a connection within this time only lengthens that queue. With 1,950 nodes, such
+/// requests delayed the store's own heartbeats until it lost its leader (journal/witness/storm-amplification.md).
+pub fn get_storm_duration(node_count: usize) -> Duration {
+    Duration::from_micros(100) * node_count as u32
+}
+
 /// A moving average of the store's latency that no outage enters.
 ///
 /// A request that waits out an outage looks like one to a slow store. But an outage has ended when the first

@@ -11,6 +11,7 @@ mod relay_check;
 mod takeover;
 
 pub use batch_queue::BatchQueue;
+pub use congestion::get_storm_duration;
 pub use probe_channel::ProbeSequence;
 pub use probes::{ProbeConfig, ProbeId, ProbeScheduler};
 pub use queue::Priority;

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use twinlog_consensus::MonotonicTime;
 
-use super::congestion::RoundTripEstimate;
+use super::congestion::{RoundTripEstimate, get_storm_duration};
 
 /// A probe runs beside a flush, so a higher sustained rate would cost CPU time and release no write sooner.
 const MIN_MEAN_SPACING: Duration = Duration::from_micros(500);
@@ -24,6 +24,8 @@ pub struct ProbeSequence(pub u64);
 pub(super) struct ProbeChannel {
     /// This node's share of the budget.
     spacing: Duration,
+    /// The same after a probe that is still unanswered.
+    overlap_spacing: Duration,
     /// The unanswered probes in ascending order. A probe covers the sequences up to its own.
     probes_in_flight: VecDeque<(ProbeSequence, MonotonicTime)>,
     last_probe: Option<(ProbeSequence, MonotonicTime)>,
@@ -35,8 +37,9 @@ pub(super) struct ProbeChannel {
 }
 
 impl ProbeChannel {
-    pub fn set_spacing(&mut self, spacing: Duration) {
-        self.spacing = spacing;
+    pub fn set_budget(&mut self, node_count: usize, probe_budget: u32) {
+        self.spacing = Duration::from_secs_f64(node_count as f64 / f64::from(probe_budget.max(1)));
+        self.overlap_spacing = self.spacing.max(get_storm_duration(node_count));
     }
 
     pub fn get_round_trip(&self) -> Duration {
@@ -46,14 +49,15 @@ impl ProbeChannel {
     /// Returns when a probe is due if writes up to `requested_sequence` wait.
     pub fn get_send_time(&self, requested_sequence: ProbeSequence) -> MonotonicTime {
         let Some((_, last_send_time)) = self.last_probe else { return MonotonicTime::default() };
+        let spacing = if self.probes_in_flight.is_empty() { self.spacing } else { self.overlap_spacing };
         if self.can_pipeline_probe(requested_sequence) {
             let burst_nanoseconds = (MIN_MEAN_SPACING * BURST_PROBE_COUNT).as_nanos() as u64;
             let paced_time = MonotonicTime(self.paced_until.0.saturating_sub(burst_nanoseconds));
-            return paced_time.max(last_send_time + self.spacing);
+            return paced_time.max(last_send_time + spacing);
         }
         let base_interval = (self.get_round_trip() * 2).max(MIN_RETRY_INTERVAL);
         let retry_interval = base_interval * (1 << self.failure_count.saturating_sub(1).min(8));
-        last_send_time + retry_interval.min(MAX_RETRY_INTERVAL).max(self.spacing)
+        last_send_time + retry_interval.min(MAX_RETRY_INTERVAL).max(spacing)
     }
 
     pub fn record_probe(&mut self, now: MonotonicTime, sequence: ProbeSequence, requested_sequence: ProbeSequence) {

@@ -57,8 +57,7 @@ impl ProbeScheduler {
 
     /// Divides the probe budget among `node_count` nodes.
     pub fn set_node_count(&mut self, node_count: usize) {
-        let seconds = node_count as f64 / f64::from(self.config.probe_budget.max(1));
-        self.store.set_spacing(Duration::from_secs_f64(seconds));
+        self.store.set_budget(node_count, self.config.probe_budget);
     }
 
     /// Returns the sequence of a check that starts now.

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::{GroupId, MonotonicTime, RegisterReply, RegisterRequest};
 
 use super::{
-    congestion::{RoundTripEstimate, Window},
+    congestion::{RoundTripEstimate, Window, get_storm_duration},
     queue::{CallQueue, Priority},
 };
 
@@ -24,6 +24,8 @@ const BACKOFF_BATCH_CALLS: usize = 16;
 const MAX_LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Multiplies `silence_timeout` and `MAX_LOSS_CHECK_INTERVAL` from a timeout until the next answer.
 const SILENCE_FACTOR: u32 = 4;
+/// A loss check is a read, which overtakes the writes that a storm has queued. Those take up to this multiple of its duration.
+const STORM_WRITE_FACTOR: u32 = 4;
 /// The window is reset after the scheduler has been idle for this long.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_millis(100);
 /// A reply shows a fast or a slow store for this long, or for its own latency if that is longer.
@@ -112,6 +114,8 @@ struct SentBatch {
 /// drain [`Self::poll_batch`].
 pub struct RegisterScheduler {
     config: SchedulerConfig,
+    /// `config.min_timeout`, or more in a large cluster.
+    min_loss_timeout: Duration,
     queue: CallQueue,
     batches_in_flight: BTreeMap<BatchId, SentBatch>,
     /// The send times of loss checks and of batches that were given up.
@@ -152,6 +156,7 @@ impl RegisterScheduler {
     pub fn new(config: SchedulerConfig, seed: u64) -> Self {
         Self {
             window: Window::new(config.initial_window_calls.max(1), config.max_window_calls.max(1)),
+            min_loss_timeout: config.min_timeout,
             config,
             queue: CallQueue::default(),
             batches_in_flight: BTreeMap::new(),
@@ -176,6 +181,11 @@ impl RegisterScheduler {
 
     pub fn get_config(&self) -> &SchedulerConfig {
         &self.config
+    }
+
+    /// Allows for the queue that a rack cut of `node_count` nodes leaves in the store.
+    pub fn set_node_count(&mut self, node_count: usize) {
+        self.min_loss_timeout = self.config.min_timeout.max(get_storm_duration(node_count) * STORM_WRITE_FACTOR);
     }
 
     /// Queues a call. It waits for the replies to all earlier calls of `group_id`.
@@ -365,7 +375,7 @@ impl RegisterScheduler {
         self.loss_check_count = 0;
         self.silence_factor = 1;
         self.backoff = None;
-        let timeout = (self.get_expected_latency() * 3 / 2).max(self.config.min_timeout);
+        let timeout = (self.get_expected_latency() * 3 / 2).max(self.min_loss_timeout);
         // If this node was paused, the overtaken reply may be next in its input queue.
         let earliest_deadline = now + self.config.min_timeout / 8;
         // Batches that were sent together can enter a saturated store's queue in any order.
@@ -414,7 +424,7 @@ impl RegisterScheduler {
     /// Returns when to send a loss check, if the newest batch has not been overtaken.
     fn get_loss_check_time(&self) -> Option<MonotonicTime> {
         self.batches_in_flight.last_key_value().filter(|(_, batch)| batch.loss_deadline.is_none())?;
-        let base_interval = (self.get_expected_latency() / 2).max(self.config.min_timeout);
+        let base_interval = (self.get_expected_latency() / 2).max(self.min_loss_timeout);
         let interval = base_interval * (1 << self.loss_check_count.min(8));
         let max_interval = (MAX_LOSS_CHECK_INTERVAL * self.silence_factor).max(base_interval);
         Some(self.last_send_time + interval.min(max_interval))

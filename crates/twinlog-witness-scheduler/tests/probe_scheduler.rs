@@ -34,6 +34,16 @@ fn earlier_probe_does_not_cover_a_later_write() {
 }
 
 #[test]
+fn node_of_a_large_cluster_sends_no_second_probe_into_the_storm() {
+    let mut scheduler = ProbeScheduler::new(ProbeConfig::default(), 2000);
+    let is_probe_sent = |time_ms: &u64| {
+        start_write(&mut scheduler);
+        scheduler.poll_probe(convert_milliseconds(*time_ms)).is_some()
+    };
+    assert_eq!(Vec::from_iter((0..500).filter(is_probe_sent)), [0, 200, 400]);
+}
+
+#[test]
 fn unanswered_probes_are_repeated_slowly_until_no_write_waits() {
     for is_failure_reported in [false, true] {
         let mut scheduler = ProbeScheduler::new(ProbeConfig::default(), 8);

@@ -64,6 +64,24 @@ fn group_has_one_call_in_flight_and_one_reply_per_call() {
 }
 
 #[test]
+fn write_that_a_storm_delays_is_not_given_up_in_a_large_cluster() {
+    for (node_count, is_kept) in [(8, false), (2000, true)] {
+        let mut scheduler = RegisterScheduler::new(SchedulerConfig::default(), 0);
+        scheduler.set_node_count(node_count);
+        scheduler.submit(GroupId(0), RegisterRequest::Read, Priority::ClientsWaiting);
+        scheduler.poll_batch(START).unwrap();
+        // The store answers each loss check at once.
+        for now in (1..700).map(|time_ms| START + Duration::from_millis(time_ms)) {
+            scheduler.handle_timeouts(now);
+            if let Some(loss_check) = scheduler.poll_batch(now) {
+                scheduler.complete_batch(now, answer_batch(&loss_check));
+            }
+        }
+        assert_eq!(drain_replies(&mut scheduler).is_empty(), is_kept, "{node_count} nodes");
+    }
+}
+
+#[test]
 fn batches_that_were_sent_together_may_be_answered_in_any_order() {
     let mut scheduler = RegisterScheduler::new(SchedulerConfig { max_batch_calls: 1, ..SchedulerConfig::default() }, 0);
     let [first, second] = [0, 1].map(|id| {

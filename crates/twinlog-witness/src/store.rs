@@ -176,6 +176,10 @@ pub trait Store: Send + Sync {
     /// Sends the store's cheapest request, and succeeds only when the store answers that request.
     async fn probe(&self) -> Result<(), StoreError>;
 
+    /// Reports how many nodes call the store. In a rack cut they all do so at once, so a large cluster allows for a longer
+    /// silence before it tests a connection or opens another.
+    fn set_node_count(&self, _node_count: usize) {}
+
     /// Returns the latest time that the store's wall clock can show now, if a reply has contained a time.
     fn get_time(&self) -> Option<std::time::SystemTime> {
         None

@@ -36,7 +36,8 @@ pub(crate) struct WitnessDriver {
 }
 
 impl WitnessDriver {
-    pub fn new(registers: RegisterScheduler, probes: ProbeScheduler, rollback: RollbackDriver) -> Self {
+    pub fn new(mut registers: RegisterScheduler, probes: ProbeScheduler, rollback: RollbackDriver) -> Self {
+        registers.set_node_count(rollback.get_node_count());
         let waits = RecordWaits::new(rollback.get_guard());
         Self {
             registers,
@@ -139,6 +140,7 @@ impl WitnessDriver {
     pub fn set_metadata(&mut self, metadata: &ClusterMetadata) {
         self.rollback.set_metadata(metadata);
         self.probes.set_node_count(metadata.nodes.len());
+        self.registers.set_node_count(metadata.nodes.len());
     }
 
     /// Reports that the process did not run for `pause`.

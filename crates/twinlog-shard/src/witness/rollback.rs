@@ -126,6 +126,10 @@ impl RollbackDriver {
         RecordSchedule::get_slow_call_limit(self.node_count)
     }
 
+    pub(super) fn get_node_count(&self) -> usize {
+        self.node_count
+    }
+
     pub(super) fn get_guard(&self) -> &RollbackGuard {
         &self.guard
     }

@@ -21,6 +21,8 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use twinlog_core::Backoff;
 
+use twinlog_witness_scheduler::get_storm_duration;
+
 use crate::StoreError;
 
 /// The delay between the first connection attempts to successive endpoints.
@@ -41,7 +43,7 @@ const SLOW_CHECK_RETENTION: Duration = Duration::from_secs(10);
 pub(super) trait Connector: Send + Sync + 'static {
     type Connection: Clone + Send + Sync + 'static;
 
-    /// Calls without any answer for this long, plus one round trip, cause a health check. After as
+    /// Calls without any answer for this long or for [`get_storm_duration`], plus one round trip, cause a health check. After as
     /// long again, new connections are opened.
     const SILENCE_INTERVAL: Duration;
     /// After a slow health check, new connections are opened only after twice its duration, up to this limit. Silent attempts
@@ -78,6 +80,7 @@ type SharedLink<C> = Arc<Link<<C as Connector>::Connection>>;
 struct Supervisor<C: Connector> {
     connector: C,
     endpoints: Vec<String>,
+    node_count: AtomicUsize,
     /// The current link, or why there is none. Each call that waits for a link holds a receiver.
     current: watch::Sender<Result<SharedLink<C>, StoreError>>,
     link_needed: Notify,
@@ -139,6 +142,7 @@ impl<C: Connector> Failover<C> {
         let supervisor = Arc::new(Supervisor {
             connector,
             endpoints,
+            node_count: AtomicUsize::new(0),
             current,
             link_needed: Notify::new(),
             failure_reasons: Mutex::default(),
@@ -171,6 +175,11 @@ impl<C: Connector> Failover<C> {
             link.call_started.notify_one();
         }
         result
+    }
+
+    /// See [`crate::Store::set_node_count`].
+    pub fn set_node_count(&self, node_count: usize) {
+        self.supervisor.node_count.store(node_count, Ordering::Relaxed);
     }
 
     /// Starts to connect unless a connection is open, so that a later call need not wait for one.
@@ -244,23 +253,24 @@ impl<C: Connector> Supervisor<C> {
 
     /// Returns once `link` has stopped working and another one works.
     async fn wait_for_replacement(&self, link: &SharedLink<C>) -> SharedLink<C> {
-        let silence_interval = C::SILENCE_INTERVAL + link.round_trip;
         // A process that is slow but healthy is checked less and less often.
-        let mut check_interval = silence_interval;
+        let mut interval_factor = 1;
         loop {
             if !link.has_pending_calls() {
                 link.call_started.notified().await;
             }
             let answer_count = link.answer_count.load(Ordering::Relaxed);
-            sleep(check_interval).await;
+            let storm_duration = get_storm_duration(self.node_count.load(Ordering::Relaxed));
+            let silence_interval = C::SILENCE_INTERVAL.max(storm_duration) + link.round_trip;
+            sleep(silence_interval * interval_factor).await;
             // Calls that their callers abandon are never pending for long, but `call_started` shows them.
             let is_in_use = link.has_pending_calls() || link.call_started.notified().now_or_never().is_some();
             let is_silent = is_in_use && link.answer_count.load(Ordering::Relaxed) == answer_count;
             if !link.has_failed_call.swap(false, Ordering::Relaxed) && !is_silent {
-                check_interval = silence_interval;
+                interval_factor = 1;
                 continue;
             }
-            check_interval = (check_interval * 2).min(silence_interval * 4);
+            interval_factor = (interval_factor * 2).min(4);
             let wait_until_healthy = self.wait_until_healthy(link.endpoint_index, &link.connection, None);
             let find_replacement = async {
                 sleep(silence_interval.max(self.get_search_delay())).await;

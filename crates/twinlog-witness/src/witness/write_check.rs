@@ -92,6 +92,10 @@ impl Store for ObservedStore {
         self.store.probe().await
     }
 
+    fn set_node_count(&self, node_count: usize) {
+        self.store.set_node_count(node_count);
+    }
+
     fn get_time(&self) -> Option<std::time::SystemTime> {
         self.store.get_time()
     }

@@ -188,6 +188,11 @@ impl Store for CasStore {
         })
     }
 
+    fn set_node_count(&self, node_count: usize) {
+        self.operation_session.set_node_count(node_count);
+        self.probe_session.set_node_count(node_count);
+    }
+
     fn get_time(&self) -> Option<SystemTime> {
         self.clock.get_time()
     }

@@ -32,6 +32,10 @@ impl Session {
         Self(Failover::new(CasConnector { network, health_check }, endpoints))
     }
 
+    pub(super) fn set_node_count(&self, node_count: usize) {
+        self.0.set_node_count(node_count);
+    }
+
     /// Starts to connect unless a connection is open.
     pub(super) fn prepare_connection(&self) {
         self.0.prepare_connection();

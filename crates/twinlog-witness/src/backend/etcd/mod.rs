@@ -253,6 +253,11 @@ impl Store for EtcdStore {
             .concat())
     }
 
+    fn set_node_count(&self, node_count: usize) {
+        self.operation_link.set_node_count(node_count);
+        self.probe_link.set_node_count(node_count);
+    }
+
     fn get_time(&self) -> Option<std::time::SystemTime> {
         self.clock.get_time()
     }

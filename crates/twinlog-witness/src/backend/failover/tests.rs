@@ -104,6 +104,28 @@ async fn store_that_stays_slow_causes_one_search_for_another_endpoint() {
     assert_ne!(run_call().await.unwrap(), address);
 }
 
+#[tokio::test(start_paused = true)]
+async fn storm_of_a_large_cluster_opens_no_connection() {
+    for (node_count, delay_ms, is_search_expected) in [(100, 350, true), (2000, 350, false), (2000, 600, true)] {
+        let connector = MockConnector::default();
+        let failover = connector.create_failover();
+        failover.set_node_count(node_count);
+        let run_call = || failover.run_call(|address| connector.send_request(address));
+        run_call().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let delay = Duration::from_millis(delay_ms);
+        connector.delays.lock().unwrap().extend(ENDPOINTS.map(|address| (address.into(), delay)));
+        // The queue is gone once the call has passed it.
+        let end_storm = async {
+            sleep(delay / 2).await;
+            connector.delays.lock().unwrap().values_mut().for_each(|remaining_delay| *remaining_delay = delay / 2);
+        };
+        tokio::join!(run_call(), end_storm).0.unwrap();
+        let has_searched = connector.connection_count.load(Ordering::Relaxed) > 1;
+        assert_eq!(has_searched, is_search_expected, "{node_count} nodes, {delay_ms} ms");
+    }
+}
+
 #[tokio::test]
 async fn call_on_a_replaced_connection_fails_only_if_its_process_is_silent() {
     for is_silent in [false, true] {
