@@ -6,8 +6,8 @@ use twinlog_consensus::MonotonicTime;
 
 /// While a batch is unanswered, the next one starts after this fraction of the round trip.
 const BATCHES_PER_ROUND_TRIP: u32 = 4;
-/// Overlapping batches are at least this far apart, because more of them would cost CPU time and save almost none.
-const MIN_OVERLAP_SPACING: Duration = Duration::from_micros(250);
+/// Overlapping batches are at least this far apart, because the packets of more would delay all others by more than they save.
+const MIN_OVERLAP_SPACING: Duration = Duration::from_millis(1);
 /// The end of an outage delays a request by at most this.
 const MAX_OVERLAP_SPACING: Duration = Duration::from_millis(50);
 

@@ -65,10 +65,11 @@ fn relay_without_the_store_lets_no_write_be_acknowledged() -> TestResult {
 }
 
 #[test]
-fn node_that_reaches_only_its_relay_serves_nothing() -> TestResult {
+fn node_that_reaches_only_its_relay_stops_serving() -> TestResult {
     run_relay_script(|simulation| {
         let cut = simulation.start_fault(Fault::Cut { from: Target::AllNodes, to: Target::Store });
         simulation.take_statistics();
+        assert!(read_on_node(simulation)?);
         assert_refuses_service(simulation, NODE_A)?;
         assert!(simulation.take_statistics().get_count("relayed_reads") > 0);
         simulation.end_fault(cut);

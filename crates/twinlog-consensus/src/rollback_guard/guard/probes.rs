@@ -79,10 +79,11 @@ impl RollbackGuard {
         } else {
             (MAX_ROUNDS_IN_FLIGHT, self.typical_round_trip)
         };
+        let must_spare_store = is_slow || self.is_relay_bypassed(self.last_probe.sent_at);
         let is_due = requests.probe_round > requests.started_round
             && round_count < max_round_count.into()
-            // The writes of leaders carry the rounds, and a slow store must get no further calls for them.
-            && !(is_slow && requests.min_commit_counter > self.get_confirmed_counter())
+            // The writes of leaders carry the rounds, and a store that is slow or needs relays must get no further calls for them.
+            && !(must_spare_store && requests.min_commit_counter > self.get_confirmed_counter())
             && self.is_observation_current
             && self.owns_record();
         // A lightly loaded node never waits for this, and a busy one spreads its probes over the round trip.
@@ -92,7 +93,8 @@ impl RollbackGuard {
     }
 
     fn get_probe_spacing(&self) -> Duration {
-        self.transit.get_spacing().max(self.config.probe_spacing).max(self.get_fallback_spacing(self.last_probe.sent_at))
+        let is_relay_bypassed = self.is_relay_bypassed(self.last_probe.sent_at);
+        self.transit.get_spacing().max(if is_relay_bypassed { self.config.call_spacing } else { self.config.probe_spacing })
     }
 
     /// Returns the time until which a requested round is left to the probes.

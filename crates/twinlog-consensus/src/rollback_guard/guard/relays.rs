@@ -15,6 +15,7 @@ const MAX_RENEWAL_MARGIN: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct RelayUse {
     /// When this process proposed its confirmed stamp. The store shows every copy of the node from before that time.
+    /// `None` without relays.
     pub recorded_at: Option<MonotonicTime>,
     /// The highest round for which an entry waits.
     pub entry_round: RecordRound,
@@ -25,15 +26,13 @@ pub(super) struct RelayUse {
 impl RollbackGuard {
     /// Returns whether a probe that starts at `time` may pass through a relay.
     pub(super) fn may_use_relay(&self, time: MonotonicTime) -> bool {
-        self.config.limits.has_relays
-            && self.relay_use.recorded_at.is_some_and(|recorded_at| time < recorded_at + self.get_max_record_age())
+        self.relay_use.recorded_at.is_some_and(|recorded_at| time < recorded_at + self.get_max_record_age())
     }
 
-    /// Returns the spacing after a probe that was sent at `sent_at`. Relays are there because the store cannot answer a probe
-    /// for each write, so probes that bypass them keep to its budget.
-    pub(super) fn get_fallback_spacing(&self, sent_at: MonotonicTime) -> Duration {
-        let is_fallback = self.relay_use.is_unavailable || !self.may_use_relay(sent_at);
-        if self.config.limits.has_relays && is_fallback { self.config.call_spacing } else { Duration::ZERO }
+    /// Returns whether the probe after one that was sent at `sent_at` would bypass the relays. They are there because the store
+    /// cannot answer a probe for each write, so such probes keep to its budget.
+    pub(super) fn is_relay_bypassed(&self, sent_at: MonotonicTime) -> bool {
+        self.config.limits.has_relays && (self.relay_use.is_unavailable || !self.may_use_relay(sent_at))
     }
 
     pub(super) fn schedule_early_write(&mut self) {
