@@ -21,6 +21,11 @@ pub fn get_storm_duration(node_count: usize) -> Duration {
     Duration::from_micros(100) * node_count as u32
 }
 
+/// Returns for how long a write can wait behind the fences of that cut. A read overtakes it meanwhile, and so shows no loss.
+pub(super) fn get_storm_write_duration(node_count: usize) -> Duration {
+    get_storm_duration(node_count) * 4
+}
+
 /// A moving average of the store's latency that no outage enters.
 ///
 /// A request that waits out an outage looks like one to a slow store. But an outage has ended when the first

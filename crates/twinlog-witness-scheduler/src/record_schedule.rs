@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use twinlog_consensus::{ProcessId, RecordCallLimits, RecordConfig, StoreId};
 
+use crate::congestion::get_storm_write_duration;
+
 /// The most probes, and the most campaign reads, that all nodes together have in the queue of a slow store.
 const SLOW_CALL_BUDGET: usize = 64;
 /// A queue in the store may space the probes of all nodes down to this rate per second, or to a lower budget.
@@ -25,6 +27,8 @@ pub struct RecordSchedule {
     /// Whether the store delays periodic writes, so that they share flushes.
     pub can_defer_writes: bool,
     pub relay_count: u32,
+    /// The least timeout of a write that a failover needs, in a small cluster.
+    pub min_urgent_timeout: Duration,
     /// The time between two such calls of a node in a small cluster.
     pub min_call_spacing: Duration,
     /// For how long after a confirmed record a solo leader commits without another one.
@@ -40,6 +44,7 @@ impl Default for RecordSchedule {
             is_budget_strict: false,
             can_defer_writes: true,
             relay_count: 0,
+            min_urgent_timeout: Duration::ZERO,
             min_call_spacing: Duration::ZERO,
             contact_grace: Duration::ZERO,
         }
@@ -82,6 +87,7 @@ impl RecordSchedule {
                 max_slow_probes: if self.is_budget_strict { 1 } else { Self::get_slow_call_limit(node_count) },
                 may_defer_writes: self.can_defer_writes,
                 has_relays: self.relay_count > 0,
+                min_urgent_timeout: self.min_urgent_timeout.max(get_storm_write_duration(node_count)),
             },
         }
     }

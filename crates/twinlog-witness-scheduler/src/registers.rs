@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_consensus::{GroupId, MonotonicTime, RegisterReply, RegisterRequest};
 
 use super::{
-    congestion::{RoundTripEstimate, Window, get_storm_duration},
+    congestion::{RoundTripEstimate, Window, get_storm_write_duration},
     queue::{CallQueue, Priority},
 };
 
@@ -24,8 +24,6 @@ const BACKOFF_BATCH_CALLS: usize = 16;
 const MAX_LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Multiplies `silence_timeout` and `MAX_LOSS_CHECK_INTERVAL` from a timeout until the next answer.
 const SILENCE_FACTOR: u32 = 4;
-/// A loss check is a read, which overtakes the writes that a storm has queued. Those take up to this multiple of its duration.
-const STORM_WRITE_FACTOR: u32 = 4;
 /// The window is reset after the scheduler has been idle for this long.
 const IDLE_RESET_INTERVAL: Duration = Duration::from_millis(100);
 /// A reply shows a fast or a slow store for this long, or for its own latency if that is longer.
@@ -185,7 +183,7 @@ impl RegisterScheduler {
 
     /// Allows for the queue that a rack cut of `node_count` nodes leaves in the store.
     pub fn set_node_count(&mut self, node_count: usize) {
-        self.min_loss_timeout = self.config.min_timeout.max(get_storm_duration(node_count) * STORM_WRITE_FACTOR);
+        self.min_loss_timeout = self.config.min_timeout.max(get_storm_write_duration(node_count));
     }
 
     /// Queues a call. It waits for the replies to all earlier calls of `group_id`.

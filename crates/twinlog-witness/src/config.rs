@@ -216,7 +216,8 @@ impl WitnessConfig {
             Backend::Etcd => {
                 let is_spaced = self.keep_etcd_history && self.probe_budget.is_none();
                 let min_call_spacing = if is_spaced { KEPT_HISTORY_CALL_SPACING } else { Duration::ZERO };
-                RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200, min_call_spacing, ..base }
+                let min_urgent_timeout = self.get_scheduler_config().min_timeout;
+RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200, min_call_spacing, min_urgent_timeout, ..base }
             }
             // Each write is a billed request.
             Backend::S3 => RecordSchedule { min_period: Duration::from_secs(5), record_budget: 20, ..base },

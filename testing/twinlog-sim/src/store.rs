@@ -317,6 +317,7 @@ impl Simulation {
             }
             StoreCall::Record(call_id, request) => {
                 self.statistics.add_count("witness_record_calls", 1);
+                self.statistics.add_count("direct_record_reads", u64::from(request == RecordRequest::Read));
                 let records = &mut self.store.contents.records;
                 let is_answered =
                     records.execute_request(call_id.key, request) || self.config.returns_conflicting_value;

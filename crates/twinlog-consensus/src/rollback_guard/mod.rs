@@ -209,11 +209,13 @@ pub struct RecordCallLimits {
     pub max_slow_probes: u32,
     pub may_defer_writes: bool,
     pub has_relays: bool,
+    /// The least timeout of a write that a failover needs, which shares the store's queue with the fences of all nodes.
+    pub min_urgent_timeout: Duration,
 }
 
 impl Default for RecordCallLimits {
     fn default() -> Self {
-        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, may_defer_writes: false, has_relays: false }
+        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, may_defer_writes: false, has_relays: false, min_urgent_timeout: Duration::ZERO }
     }
 }
 

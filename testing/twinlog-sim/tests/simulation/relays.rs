@@ -77,15 +77,16 @@ fn node_that_reaches_only_its_relay_stops_serving() -> TestResult {
     })
 }
 
-/// Makes 50 reads, which must succeed, and returns how many record calls the relay and the store have answered.
-fn count_record_calls(simulation: &mut Simulation) -> Result<[u64; 2], twinlog_sim::Violation> {
+/// Makes 50 reads, which must succeed, and returns how many record calls the relay and the store have answered, and how many
+/// of the latter were reads. The writes of the other clients never use a relay.
+fn count_record_calls(simulation: &mut Simulation) -> Result<[u64; 3], twinlog_sim::Violation> {
     simulation.run_for(SECOND * 2)?;
     simulation.take_statistics();
     for _ in 0..50 {
         assert!(read_on_node(simulation)?);
     }
     let statistics = simulation.take_statistics();
-    Ok(["relayed_reads", "witness_record_calls"].map(|name| statistics.get_count(name)))
+    Ok(["relayed_reads", "witness_record_calls", "direct_record_reads"].map(|name| statistics.get_count(name)))
 }
 
 #[test]
@@ -131,11 +132,11 @@ fn node_probes_the_store_while_its_relay_fails() -> TestResult {
     run_relay_script(|simulation| {
         for fault in RELAY_FAULTS {
             let fault_id = simulation.start_fault(fault);
-            let [_, direct_count] = count_record_calls(simulation)?;
+            let [_, direct_count, _] = count_record_calls(simulation)?;
             assert!(direct_count >= 50, "{fault:?}: {direct_count} calls");
             simulation.end_fault(fault_id);
-            let [relayed_count, direct_count] = count_record_calls(simulation)?;
-            assert!(relayed_count > 5 * direct_count, "{fault:?}: {relayed_count} and {direct_count} calls");
+            let [relayed_count, _, direct_count] = count_record_calls(simulation)?;
+            assert!(relayed_count > 25 * direct_count, "{fault:?}: {relayed_count} and {direct_count} calls");
         }
         Ok(())
     })

@@ -153,7 +153,9 @@ impl RollbackGuard {
     }
 
     fn send_request(&mut self, context: &mut RecordContext, request: RecordRequest) {
-        let deadline = context.now + self.get_call_timeout();
+        let is_urgent = self.is_write_urgent() && request.find_written_record().is_some();
+        let min_timeout = if is_urgent { self.config.limits.min_urgent_timeout } else { Duration::ZERO };
+        let deadline = context.now + self.get_call_timeout().max(min_timeout);
         self.last_call_at = context.now;
         self.requests.started_round = self.requests.requested_round;
         self.call = Some(PendingCall { sent_at: context.now, deadline, is_read: request == RecordRequest::Read });

@@ -161,7 +161,7 @@ impl RollbackGuard {
         self.last_call_at + if self.is_write_urgent() { self.config.probe_spacing } else { self.config.call_spacing }
     }
 
-    fn is_write_urgent(&self) -> bool {
+    pub(super) fn is_write_urgent(&self) -> bool {
         self.requests.min_urgent_counter > self.get_confirmed_counter()
     }
 
