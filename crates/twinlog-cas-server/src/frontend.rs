@@ -22,8 +22,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use twinlog_net::{ConnectionInfo, Permission, Role};
 use twinlog_proto::v1::{
-    WitnessLeader, WitnessOperations, WitnessQuorumRead, WitnessRelayedRead, WitnessReply, WitnessRequest, WitnessStatus, witness_operation,
-    witness_reply::Kind as Reply, witness_request::Kind as Request,
+    WitnessLeader, WitnessOperations, WitnessQuorumRead, WitnessRelayedRead, WitnessReply, WitnessRequest,
+    WitnessStatus, witness_operation, witness_reply::Kind as Reply, witness_request::Kind as Request,
 };
 use twinlog_witness::cas::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 
@@ -392,9 +392,11 @@ pub fn check_request(info: &ConnectionInfo, request: WitnessRequest) -> Result<R
     let permission = match &request {
         Request::Probe(_) | Request::GetStatus(_) | Request::RelayedRead(_) if is_relay => None,
         Request::Execute(operations) if is_relay && is_record_read(operations) => None,
-        Request::Probe(_) | Request::GetStatus(_) | Request::GetRelayStatus(_) | Request::Execute(_) | Request::RelayedRead(_) => {
-            Some(Permission::UseWitness)
-        }
+        Request::Probe(_)
+        | Request::GetStatus(_)
+        | Request::GetRelayStatus(_)
+        | Request::Execute(_)
+        | Request::RelayedRead(_) => Some(Permission::UseWitness),
         Request::Ping(_) | Request::ExecuteAsLeader(_) | Request::Replicate(_) | Request::QuorumRead(_) => {
             Some(Permission::ReplicateWitness)
         }

@@ -20,7 +20,12 @@ fn convert_milliseconds(milliseconds: u64) -> MonotonicTime {
 
 fn create_reading(record: Option<NodeRecord>) -> RecordReading {
     let stored = record.map(|record| VersionedRecord { record, version: RegisterVersion("record".into()) });
-    RecordReading { stored, identity_version: Some(RegisterVersion("identity".into())), service_time: Duration::ZERO, is_relayed: false }
+    RecordReading {
+        stored,
+        identity_version: Some(RegisterVersion("identity".into())),
+        service_time: Duration::ZERO,
+        is_relayed: false,
+    }
 }
 
 /// Offers a request every 10 µs for a second, and returns the number of batches and the longest wait for one.
@@ -111,7 +116,8 @@ enum RelayFault {
 fn run_relayed_load(has_entries: bool, fault: RelayFault) -> RelayedLoad {
     let schedule =
         RecordSchedule { record_budget: 200, solo_call_budget: 5000, relay_count: 2, ..RecordSchedule::default() };
-    let config = schedule.create_config(ProcessId { replica_id: KEY.replica_id, boot_id: BootId(1) }, KEY.store_id, 600);
+    let config =
+        schedule.create_config(ProcessId { replica_id: KEY.replica_id, boot_id: BootId(1) }, KEY.store_id, 600);
     let mut guard = RollbackGuard::new(config, RecordState::default(), true);
     let (mut load, mut stored) = (RelayedLoad::default(), None);
     let mut replies: Vec<(u64, u64, CounterCallId, RecordReading)> = Vec::new();

@@ -134,8 +134,11 @@ impl Client {
             while let Some((kind, mean, arrival_time)) = next_arrival.filter(|arrival| arrival.2 <= time) {
                 next_arrival = Some((kind, mean, arrival_time + draw_interval(mean)));
                 let write_id = (kind == StepKind::Write).then(|| self.guard.request_write_for_commit(now));
-                let round =
-                    if write_id.is_none() { self.guard.request_round_for_entries() } else { self.guard.get_next_round() };
+                let round = if write_id.is_none() {
+                    self.guard.request_round_for_entries()
+                } else {
+                    self.guard.get_next_round()
+                };
                 waits.push_back((time, round, write_id));
             }
             self.guard.handle_timeout(now);

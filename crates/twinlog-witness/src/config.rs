@@ -208,7 +208,13 @@ impl WitnessConfig {
         // S3 bills and throttles requests without becoming slower first. Relays keep to the budget themselves.
         let is_budget_strict = self.backend == Backend::S3 || (self.probe_budget.is_some() && self.relays.is_empty());
         let relay_count = if self.backend == Backend::S3 { 0 } else { self.relays.len() as u32 };
-        let cas = RecordSchedule { solo_call_budget, is_budget_strict, contact_grace, relay_count, ..RecordSchedule::default() };
+        let cas = RecordSchedule {
+            solo_call_budget,
+            is_budget_strict,
+            contact_grace,
+            relay_count,
+            ..RecordSchedule::default()
+        };
         let base = RecordSchedule { can_defer_writes: false, ..cas };
         let schedule = match self.backend {
             Backend::Cas => cas,
@@ -217,7 +223,13 @@ impl WitnessConfig {
                 let is_spaced = self.keep_etcd_history && self.probe_budget.is_none();
                 let min_call_spacing = if is_spaced { KEPT_HISTORY_CALL_SPACING } else { Duration::ZERO };
                 let min_urgent_timeout = self.get_scheduler_config().min_timeout;
-RecordSchedule { min_period: Duration::from_secs(2), record_budget: 200, min_call_spacing, min_urgent_timeout, ..base }
+                RecordSchedule {
+                    min_period: Duration::from_secs(2),
+                    record_budget: 200,
+                    min_call_spacing,
+                    min_urgent_timeout,
+                    ..base
+                }
             }
             // Each write is a billed request.
             Backend::S3 => RecordSchedule { min_period: Duration::from_secs(5), record_budget: 20, ..base },

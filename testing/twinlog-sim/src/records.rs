@@ -30,7 +30,12 @@ impl RecordTable {
     pub fn read_record(&self, key: RecordKey) -> RecordReading {
         let identity_version =
             self.identities.get(&key.store_id).map(|version| RegisterVersion(version.to_string().into()));
-        RecordReading { stored: self.records.get(&key).cloned(), identity_version, service_time: Default::default(), is_relayed: false }
+        RecordReading {
+            stored: self.records.get(&key).cloned(),
+            identity_version,
+            service_time: Default::default(),
+            is_relayed: false,
+        }
     }
 
     /// Returns false for a write whose condition does not hold.

@@ -159,7 +159,8 @@ impl Simulation {
             RelayEvent::ReceiveReadings(batch, readings) => {
                 relay.queue.complete_batch(now, MonotonicTime(0) + batch.start_time);
                 for (read, reading) in batch.reads.into_iter().zip(readings) {
-                    let reading = RecordReading { service_time: self.now - read.arrival_time, is_relayed: true, ..reading };
+                    let reading =
+                        RecordReading { service_time: self.now - read.arrival_time, is_relayed: true, ..reading };
                     let receiver = Target::Node(read.process.node_id);
                     let event = RelayEvent::DeliverReading(read, batch.start_time, reading);
                     self.send_message(host, receiver, Event::Relay(index, event));

@@ -31,7 +31,8 @@ impl ParallelReader {
     pub fn new(config: &WitnessConfig, network: &Network) -> Self {
         let is_usable = config.backend == Backend::Cas && config.endpoints.len() > 1;
         let endpoints = config.endpoints.iter().filter(|_| is_usable);
-        let create_session = |address: &String| Session::new(network.clone(), vec![address.clone()], HealthCheck::Majority);
+        let create_session =
+            |address: &String| Session::new(network.clone(), vec![address.clone()], HealthCheck::Majority);
         Self { sessions: endpoints.map(create_session).collect(), leader: watch::Sender::default() }
     }
 

@@ -63,8 +63,9 @@ struct MockService {
 
 impl MockService {
     fn create_reply(&self, index: u64, request: Request) -> Reply {
-        let create_outcomes =
-            |count| Reply::Outcomes(WitnessOutcomes { outcomes: vec![WitnessOutcome::default(); count], ..Default::default() });
+        let create_outcomes = |count| {
+            Reply::Outcomes(WitnessOutcomes { outcomes: vec![WitnessOutcome::default(); count], ..Default::default() })
+        };
         match request {
             Request::GetStatus(_) => Reply::Status(WitnessStatus {
                 is_ready: true,

@@ -215,7 +215,13 @@ pub struct RecordCallLimits {
 
 impl Default for RecordCallLimits {
     fn default() -> Self {
-        Self { max_probe_spacing: Duration::ZERO, max_slow_probes: 1, may_defer_writes: false, has_relays: false, min_urgent_timeout: Duration::ZERO }
+        Self {
+            max_probe_spacing: Duration::ZERO,
+            max_slow_probes: 1,
+            may_defer_writes: false,
+            has_relays: false,
+            min_urgent_timeout: Duration::ZERO,
+        }
     }
 }
 

@@ -350,7 +350,9 @@ impl MetadataSync {
                 self.request_refresh();
             }
             self.set_poll_start_time(None);
-            self.witness.get_store().set_node_count(self.cache.get_current().map_or(0, |metadata| metadata.nodes.len()));
+            self.witness
+                .get_store()
+                .set_node_count(self.cache.get_current().map_or(0, |metadata| metadata.nodes.len()));
             last_error = error;
             let interval = match self.cache.get_current() {
                 None if last_error.is_some() => poll_interval.min(UNINITIALIZED_POLL_INTERVAL),

@@ -94,7 +94,11 @@ impl RollbackGuard {
 
     fn get_probe_spacing(&self) -> Duration {
         let is_relay_bypassed = self.is_relay_bypassed(self.last_probe.sent_at);
-        self.transit.get_spacing().max(if is_relay_bypassed { self.config.call_spacing } else { self.config.probe_spacing })
+        self.transit.get_spacing().max(if is_relay_bypassed {
+            self.config.call_spacing
+        } else {
+            self.config.probe_spacing
+        })
     }
 
     /// Returns the time until which a requested round is left to the probes.
