@@ -39,6 +39,7 @@ use crate::{
     raft::Peers,
     raft_types::{LeaderId, PeerMessage},
     record_reads::{answer_reads, is_record_read},
+    relayed_read::LeaderConfirmations,
     request_batcher::{BatchedRequest, RequestBatcher},
     watchdog::SuspensionReason,
 };
@@ -59,6 +60,7 @@ pub struct Frontend {
     pub monitor: PeerMonitor,
     probes: RequestBatcher<()>,
     record_reads: RequestBatcher<WitnessOperations>,
+    pub confirmations: Arc<LeaderConfirmations>,
     /// Set once the Raft member runs. Until then the process must already report its log position.
     pub executor: SetOnce<Arc<Executor>>,
     pub suspension_reason: watch::Sender<Option<SuspensionReason>>,
@@ -79,6 +81,7 @@ impl Frontend {
             monitor,
             probes: RequestBatcher::new(Duration::ZERO),
             record_reads: RequestBatcher::new(Duration::ZERO),
+            confirmations: Arc::default(),
             executor: SetOnce::new(),
             suspension_reason: watch::Sender::default(),
             stopped: CancellationToken::new(),
@@ -139,7 +142,9 @@ impl Frontend {
         let reply = match self.executor.get().filter(|_| self.find_own_leadership() == Some(leader)) {
             Some(executor) => {
                 self.record_read_count.fetch_add(1, Ordering::Relaxed);
-                executor.read_for_relay(LeaderId { term: leader.term, node_id: self.index }, operations).await
+                self.confirmations
+                    .read_for_relay(executor, LeaderId { term: leader.term, node_id: self.index }, operations)
+                    .await
             }
             None => None,
         };

@@ -29,26 +29,32 @@ impl Default for LeaderConfirmations {
     }
 }
 
-impl Executor {
+impl LeaderConfirmations {
     /// Answers `request` as the leader `leader_id`. The reply counts only together with the vote of a follower.
-    pub async fn read_for_relay(&self, leader_id: LeaderId, request: WitnessOperations) -> Option<Reply> {
-        let mut confirmations = self.confirmations.latest.subscribe();
-        self.confirmations.requests.add_item(leader_id);
+    pub async fn read_for_relay(
+        &self,
+        executor: &Executor,
+        leader_id: LeaderId,
+        request: WitnessOperations,
+    ) -> Option<Reply> {
+        let mut confirmations = self.latest.subscribe();
+        self.requests.add_item(leader_id);
         timeout(QUORUM_READ_TIMEOUT, confirmations.changed()).await.ok()?.ok()?;
         let is_confirmed = *confirmations.borrow() == Some(leader_id);
-        self.member.read_as_leader(leader_id, MAJORITY_TIMEOUT, request).filter(|_| is_confirmed)
+        executor.member.read_as_leader(leader_id, MAJORITY_TIMEOUT, request).filter(|_| is_confirmed)
     }
 
     /// Requests confirmations for as long as reads of relays arrive.
-    pub async fn request_confirmations(self: Arc<Self>) -> io::Result<Infallible> {
+    pub async fn request_confirmations(self: Arc<Self>, executor: Arc<Executor>) -> io::Result<Infallible> {
         let request_confirmation = |leader_ids: Vec<LeaderId>| {
-            let (executor, leader_id) = (self.clone(), *leader_ids.last().expect("a batch has an item"));
+            let (latest, executor) = (self.latest.clone(), executor.clone());
+            let leader_id = *leader_ids.last().expect("a batch has an item");
             async move {
                 if let Ok(true) = timeout(QUORUM_READ_TIMEOUT, executor.confirm_leadership(leader_id)).await {
-                    executor.confirmations.latest.send_replace(Some(leader_id));
+                    latest.send_replace(Some(leader_id));
                 }
             }
         };
-        self.confirmations.requests.run_batches(request_confirmation).await
+        self.requests.run_batches(request_confirmation).await
     }
 }

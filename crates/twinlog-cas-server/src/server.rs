@@ -115,7 +115,6 @@ impl CasServer {
             index: self.index,
             member,
             peers: self.peers.clone(),
-            confirmations: Default::default(),
             rate_limiter,
             forwarding_failure: Default::default(),
         }));
@@ -123,7 +122,7 @@ impl CasServer {
         let executor = frontend.executor.wait().await;
         tokio::select! {
             Err(error) = executor.member.run_maintenance() => Err(error.into()),
-            error = run_in_task(executor.clone().request_confirmations()) => Err(error),
+            error = run_in_task(frontend.confirmations.clone().request_confirmations(executor.clone())) => Err(error),
             never = executor.ping_leader() => match never {},
             never = run_watchdog(&frontend.monitor, executor, &frontend.suspension_reason) => match never {},
             Err(error) = self.store_service_id(executor) => Err(error.into()),

@@ -79,7 +79,12 @@ pub struct CounterCallId {
 }
 
 impl CounterCallId {
-    /// Returns whether the call is a read that may pass through a relay.
+    /// Returns whether the call is a read that overlaps others.
+    pub fn is_probe(&self) -> bool {
+        self.is_probe
+    }
+
+    /// Returns whether the call is a probe that may pass through a relay.
     pub fn may_use_relay(&self) -> bool {
         self.may_use_relay
     }
