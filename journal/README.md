@@ -106,6 +106,9 @@ One file for each design decision, with the options that were tried and their fi
 - [Copies of debits](ledger/copies-of-debits.md)
 - [Overdue holds after a restore](ledger/overdue-holds.md)
 - [Advancing the repair cursor](ledger/advancing-repair-cursor.md)
+- [Ledgers and the rules of accounts](ledger/account-rules.md)
+- [The identity of a payment](ledger/payment-identity.md)
+- [Holds for cards](ledger/card-holds.md)
 - [Credits wait for both racks](ledger/credits-wait-for-both-racks.md)
 - [Credits cross the rack link after their debits](ledger/credits-after-their-debits.md)
 - [A rebuild stops nothing](ledger/rebuild-stops-nothing.md)

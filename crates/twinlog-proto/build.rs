@@ -25,6 +25,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     // Likewise for the appends without a transfer, and the records of users.
     let builder = builder.boxed(".twinlog.v1.AppendRequest.transfer").boxed(".twinlog.v1.Record.system");
     let builder = builder.boxed(".twinlog.v1.ReconcileRequest.correction");
+    let messages = ["NewRecord.account", "Record.account", "Record.debit", "Record.payment", "Hold.debit"];
+    let messages =
+        messages.into_iter().chain(["OutboxCredit.debit", "CreditReversal.debit", "CallReply.result.ledgers"]);
+    let builder = messages.fold(builder, |builder, field| builder.boxed(format!(".twinlog.v1.{field}")));
     let builder = builder.build_client(cfg!(feature = "grpc")).build_server(cfg!(feature = "grpc"));
     builder.bytes(".").btree_map(".").compile_fds(descriptors)?;
     Ok(())

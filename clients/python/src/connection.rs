@@ -12,6 +12,7 @@ use twinlog_client::{self as api, CallResult, Client, ClientConfig, Network, Tls
 
 use crate::completion_queue::{Completion, CompletionQueue, Recipient};
 use crate::cursors::{Position, convert_positions};
+use crate::ledgers::{Ledger, RequestOutcome};
 use crate::operation::Operation;
 use crate::replies::{Record, convert_error, convert_result};
 use crate::reply_stream::ReplyStream;
@@ -80,6 +81,26 @@ impl Connection {
             drop(owner);
         });
         Ok(())
+    }
+
+    fn declare_ledger(&self, prefix: ByteString) -> PyResult<Operation> {
+        let declare = |client: Client| async move { client.declare_ledger(prefix.0).await };
+        self.create_read(declare, |python, ()| Ok(python.None()))
+    }
+
+    fn remove_ledger(&self, prefix: ByteString) -> PyResult<Operation> {
+        let remove = |client: Client| async move { client.remove_ledger(prefix.0).await };
+        self.create_read(remove, |python, ()| Ok(python.None()))
+    }
+
+    fn list_ledgers(&self) -> PyResult<Operation> {
+        let read = |client: Client| async move { client.list_ledgers().await };
+        self.create_read(read, |python, list| Vec::from_iter(list.into_iter().map(Ledger::from)).into_py_any(python))
+    }
+
+    fn get_outcome(&self, group: u32, idempotency_key: ByteString) -> PyResult<Operation> {
+        let read = |client: Client| async move { client.get_outcome(group, idempotency_key.0).await };
+        self.create_read(read, |python, outcome| outcome.map(RequestOutcome).into_py_any(python))
     }
 
     fn get_hold(&self, group: u32, hold_id: ByteString) -> PyResult<Operation> {

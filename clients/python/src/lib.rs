@@ -3,6 +3,7 @@
 mod completion_queue;
 mod connection;
 mod cursors;
+mod ledgers;
 mod operation;
 mod pickling;
 mod record_list;
@@ -22,6 +23,7 @@ mod native {
         completion_queue::CompletionQueue,
         connection::Connection,
         cursors::{CommitCursorReply, Cursor, ListCursorsReply},
+        ledgers::{Account, Debit, Ledger, Payment, RequestOutcome},
         operation::Operation,
         replies::{AppendReply, Change, GetReply, HistoryReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
         reply_stream::ReplyStream,

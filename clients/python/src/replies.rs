@@ -6,6 +6,7 @@ use pyo3::types::PyList;
 use twinlog_client::{self as api, CallResult, FailedBalance, SystemRow};
 
 use crate::cursors::{Position, convert_commit, convert_cursor_list};
+use crate::ledgers::{Account, Debit, Payment};
 use crate::pickling::{define_message_methods, define_reply_class};
 use crate::record_list::{DiscardHandler, RecordList};
 use crate::transfers::{Credit, Hold};
@@ -89,6 +90,22 @@ define_message_methods!(Record {
     #[getter]
     fn get_sequence(&self) -> u64 {
         self.0.sequence
+    }
+
+    #[getter]
+    fn get_account(&self) -> Account {
+        Account(self.0.account.as_deref().copied().unwrap_or_default())
+    }
+
+    #[getter]
+    fn get_debit(&self) -> Option<Debit> {
+        let outbox_debit = if let Some(SystemRow::Outbox(outbox)) = self.0.get_system_row() { &outbox.debit } else { &None };
+        self.0.debit.as_deref().or(outbox_debit.as_deref()).cloned().map(Debit)
+    }
+
+    #[getter]
+    fn get_payment(&self) -> Option<Payment> {
+        self.0.payment.as_deref().cloned().map(Payment)
     }
 
     #[getter]

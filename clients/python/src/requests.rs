@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 use twinlog_client as api;
 
 use crate::cursors::Position;
+use crate::ledgers::parse_state;
 use crate::pickling::define_message_methods;
 use crate::transfers::Transfer;
 use crate::values::{ByteString, Headers, MAX_CALL_SECONDS, convert_headers, convert_seconds};
@@ -38,6 +39,24 @@ define_message_methods!(NewRecord {
     #[pyo3(signature = (key, delta, *, minimum=None, headers=Headers::new()))]
     fn add_to_balance(key: ByteString, delta: i64, minimum: Option<i64>, headers: Headers) -> Self {
         Self::with_headers(api::NewRecord::add_to_balance(key.0, delta, minimum), headers)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (key, *, minimum=Some(0), headers=Headers::new()))]
+    fn open_account(key: ByteString, minimum: Option<i64>, headers: Headers) -> Self {
+        Self::with_headers(api::NewRecord::open_account(key.0, minimum.unwrap_or(i64::MIN)), headers)
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (key, state, *, headers=Headers::new()))]
+    fn set_account_state(key: ByteString, state: &str, headers: Headers) -> PyResult<Self> {
+        Ok(Self::with_headers(api::NewRecord::set_account_state(key.0, parse_state(state)?), headers))
+    }
+
+    #[staticmethod]
+    #[pyo3(signature = (key, minimum, *, headers=Headers::new()))]
+    fn set_account_minimum(key: ByteString, minimum: Option<i64>, headers: Headers) -> Self {
+        Self::with_headers(api::NewRecord::set_account_minimum(key.0, minimum.unwrap_or(i64::MIN)), headers)
     }
 });
 

@@ -3,6 +3,7 @@
 use pyo3::prelude::*;
 use twinlog_client::{self as api, Funding};
 
+use crate::ledgers::Debit;
 use crate::pickling::define_message_methods;
 use crate::values::{Amount, ByteString, Headers, convert_headers, convert_seconds, list_headers};
 
@@ -63,9 +64,11 @@ define_message_methods!(Transfer {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (hold_id, credits=Vec::new()))]
-    fn from_hold(hold_id: ByteString, credits: Vec<Credit>) -> Self {
-        Self::from_funding(Funding::HoldId(hold_id.0), credits)
+    #[pyo3(signature = (hold_id, credits=Vec::new(), *, top_up=false))]
+    fn from_hold(hold_id: ByteString, credits: Vec<Credit>, top_up: bool) -> Self {
+        let mut transfer = Self::from_funding(Funding::HoldId(hold_id.0), credits);
+        transfer.0.top_up = top_up;
+        transfer
     }
 
     fn with_hold(&self, hold_id: ByteString, amount: Amount, timeout: f64) -> PyResult<Self> {
@@ -101,6 +104,11 @@ define_message_methods!(Hold {
     #[getter]
     fn get_deadline_ms(&self) -> u64 {
         self.0.deadline_ms
+    }
+
+    #[getter]
+    fn get_debit(&self) -> Option<Debit> {
+        self.0.debit.clone().map(|debit| Debit(*debit))
     }
 
     #[getter]

@@ -8,7 +8,7 @@ from typing import Any
 
 import twinlog_client
 from local_cluster import ENDPOINTS, OPTIONS, start_cluster
-from twinlog_client import Client, Credit, Transfer, TwinlogError
+from twinlog_client import Client, Credit, NewRecord, Transfer, TwinlogError
 
 PAGE_PATH = Path(__file__).parents[3] / "docs/payment-service.md"
 MANUAL: dict[str, Any] = dict(vars(twinlog_client))
@@ -18,6 +18,14 @@ def setUpModule() -> None:
     for code_block in re.findall(r"```python\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL):
         exec(code_block, MANUAL)
     start_cluster()
+    with Client.connect(ENDPOINTS, **OPTIONS) as client:
+        MANUAL["create_ledger"](client)
+        for name in "alice", "bob", "carol", "dave", "erin", "merchant/shop", "merchant/declining":
+            MANUAL["open_account"](client, f"eur/{name}")
+        for name in "negative", "refunding":
+            MANUAL["open_account"](client, f"eur/merchant/{name}", overdraft=50)
+        for group in range(client.get_group_count()):
+            client.append([NewRecord.open_account("eur/merchant/busy", minimum=-50)], group=group)
 
 
 class PaymentServiceTest(unittest.TestCase):
@@ -27,7 +35,7 @@ class PaymentServiceTest(unittest.TestCase):
     def change_balance(self, account: str, delta: int, group: int | None = None) -> None:
         group = self.client.find_group(account) if group is None else group
         payer, payee = ("eur/bank", account) if delta > 0 else (account, "eur/bank")
-        transfer = Transfer.from_account(payer, [Credit.to_account(payee, abs(delta), group=group)], minimum=None)
+        transfer = Transfer.from_account(payer, [Credit.to_account(payee, abs(delta), group=group)])
         self.client.transfer(transfer, group=group, idempotency_key=f"{account}/{delta}")
 
     def read_balances(self, merchant: str) -> dict[int, int]:
@@ -51,6 +59,12 @@ class PaymentServiceTest(unittest.TestCase):
         amounts += [(credit.key, credit.amount) for part in parts for credit in part.credits_in_transit]
         for account, expected_balance in (payer, 60), (merchant, 38), ("eur/fees", 2), ("eur/bob", 7):
             self.assertEqual(sum(amount for key, amount in amounts if key == account.encode()), expected_balance)
+
+    def test_frozen_account_pays_nothing(self) -> None:
+        MANUAL["deposit_money"](self.client, "salary", "eur/erin", 7)
+        MANUAL["freeze_account"](self.client, "eur/erin")
+        with self.assertRaisesRegex(TwinlogError, "ACCOUNT_BLOCKED"):
+            MANUAL["pay_merchant"](self.client, "frozen", "eur/erin", "eur/merchant/shop", 1, b"receipt")
 
     def test_declined_refund_names_its_cause(self) -> None:
         merchant = "eur/merchant/declining"

@@ -68,7 +68,7 @@ pub mod dispatcher;
 mod driver;
 
 pub use client::{
-    Client, Consumer, CursorCommitter, GroupSnapshot, RecordFilter, Snapshot, Subscription, TrialBalance,
+    Client, Consumer, CursorCommitter, GroupSnapshot, Ledger, RecordFilter, Snapshot, Subscription, TrialBalance,
 };
 pub use config::ClientConfig;
 // Public only for the commands of the operator.
@@ -77,12 +77,14 @@ pub use driver::download_metadata;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
-    AppendReply, AppendRequest, BalanceChange, Change, ChannelPosition, ClusterMetadata, CommitCursorReply,
-    CommitCursorRequest, Condition, ConsumeReply, ConsumeRequest, Credit, CreditState, Cursor, DeleteCursorReply,
-    DeleteCursorRequest, Error, ErrorCode, FailedBalance, GetLeaderReply, GetLeaderRequest, GetReply, GetRequest,
-    GroupPosition, Header, HistoryCursor, HistoryReply, HistoryRequest, Hold, KeyResult, ListCreditsReply,
-    ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer,
-    ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, ScanCursor, ScanReply, ScanRequest,
-    ScanScope, SealReply, SealRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer, TrimReply,
-    TrimRequest, call::Request, call_reply::Result as CallResult, system_record::Row as SystemRow, transfer::Funding,
+    Account, AccountChange, AccountState, AppendReply, AppendRequest, BalanceChange, Change, ChannelPosition,
+    ClusterMetadata, CommitCursorReply, CommitCursorRequest, Condition, ConsumeReply, ConsumeRequest, Credit,
+    CreditState, Cursor, Debit, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, FailedBalance,
+    GetLeaderReply, GetLeaderRequest, GetReply, GetRequest, GroupPosition, Header, HistoryCursor, HistoryReply,
+    HistoryRequest, Hold, KeyResult, LedgersReply, LedgersRequest, ListCreditsReply, ListCreditsRequest,
+    ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer, Payment, ReadReply,
+    ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RequestOutcome, ScanCursor, ScanReply,
+    ScanRequest, ScanScope, SealReply, SealRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer,
+    TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult, ledgers_request::Change as LedgerChange,
+    system_record::Row as SystemRow, transfer::Funding,
 };

@@ -9,7 +9,7 @@ pub const DEFAULT_ACCESS_NAME: &str = "*";
 
 impl AccessOperation {
     /// Every operation that can be granted.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Read,
         Self::Write,
         Self::Credit,
@@ -18,6 +18,7 @@ impl AccessOperation {
         Self::TransferOut,
         Self::Cursor,
         Self::Id,
+        Self::Manage,
     ];
 
     /// Returns the name on the command line.
@@ -32,6 +33,7 @@ impl AccessOperation {
             Self::TransferOut => "transfer-out",
             Self::Cursor => "cursor",
             Self::Id => "id",
+            Self::Manage => "manage",
         }
     }
 

@@ -29,6 +29,10 @@ impl ErrorCode {
             | Self::HoldExists
             | Self::HoldNotOpen
             | Self::HoldExceeded
+            | Self::AccountBlocked
+            | Self::AccountNotFound
+            | Self::AccountExists
+            | Self::AccountNotEmpty
             | Self::RestoreInProgress
             | Self::HeldByCursor
             | Self::TooManyCursors

@@ -1,6 +1,7 @@
 //! The gRPC API of twinlog: generated code, and the rules that clients and nodes share.
 
 mod access;
+mod accounts;
 mod consumers;
 mod cursor_handshake;
 mod error;

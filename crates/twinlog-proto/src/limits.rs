@@ -26,13 +26,17 @@ pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_HOLD_ID_BYTES: usize = 128;
 /// The largest `timeout_ms` of a hold: 400 days.
 pub const MAX_HOLD_TIMEOUT_MS: u64 = 400 * 24 * 60 * 60 * 1000;
+/// The most ledgers of a cluster.
+pub const MAX_LEDGERS: usize = 256;
+/// The longest prefix of a ledger.
+pub const MAX_LEDGER_PREFIX_BYTES: usize = 64;
 /// The start of the ID of the hold that a rejected credit becomes.
 pub const REJECTED_CREDIT_PREFIX: &str = "rejected/";
 /// The plain cursor that an incomplete repair creates in its destination. That counts as unchecked until its deletion.
 pub const REMAINDER_CURSOR_NAME: &str = "credits-remainder";
 /// The most records in an append with a transfer, which logs records of its own.
 pub const MAX_TRANSFER_RECORDS: usize = MAX_APPEND_RECORDS - 32;
-/// The most keys, holds and source groups in one get.
+/// The most keys, holds, source groups and idempotency keys in one get.
 pub const MAX_GET_KEYS: usize = 128;
 /// The largest sum of the value sizes in the reply to one get, and the largest `max_bytes` of a read. Replies stay
 /// below the 4 MiB that generated gRPC clients accept by default.

@@ -9,10 +9,10 @@ use crate::v1::{
     AppendReply, AppendRequest, BalanceChange, Call, CommitCursorReply, CommitCursorRequest, Condition,
     DeleteCursorReply, DeleteCursorRequest, DeliverReply, DeliverRequest, Error, ErrorCode, FetchReply, FetchRequest,
     GetLeaderReply, GetLeaderRequest, GetNodeStatusRequest, GetReply, GetRequest, Header, HistoryReply, HistoryRequest,
-    KeyVersion, ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewRecord,
-    ReadEntriesReply, ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record,
-    ReplyHeader, RestoreReply, RestoreRequest, RetentionPolicy, ScanReply, ScanRequest, SealReply, SealRequest,
-    TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
+    KeyVersion, LedgersReply, LedgersRequest, ListCreditsReply, ListCreditsRequest, ListCursorsReply,
+    ListCursorsRequest, NewRecord, ReadEntriesReply, ReadEntriesRequest, ReadReply, ReadRequest, ReconcileReply,
+    ReconcileRequest, Record, ReplyHeader, RestoreReply, RestoreRequest, RetentionPolicy, ScanReply, ScanRequest,
+    SealReply, SealRequest, TrimReply, TrimRequest, call::Request, call_reply, condition::Kind,
 };
 
 /// The memory of a pending call apart from its request: the state in the shard and in the stream, and the reply.
@@ -154,6 +154,12 @@ impl GetRequest {
     pub fn new(keys: impl IntoIterator<Item = impl Into<Bytes>>) -> Self {
         Self { keys: keys.into_iter().map(Into::into).collect(), ..Self::default() }
     }
+
+    /// Returns the number that counts toward [`crate::limits::MAX_GET_KEYS`].
+    pub fn count_keys(&self) -> usize {
+        let group_count = self.source_groups.len() + self.destination_groups.len();
+        self.keys.len() + self.hold_ids.len() + self.idempotency_keys.len() + group_count
+    }
 }
 
 impl HistoryRequest {
@@ -211,6 +217,7 @@ impl Request {
                 | Self::Restore(_)
                 | Self::Seal(_)
                 | Self::Reconcile(_)
+                | Self::Ledgers(LedgersRequest { change: Some(_), .. })
         )
     }
 
@@ -240,10 +247,13 @@ impl Request {
                 record_bytes.chain(condition_bytes).chain(id_bytes).chain(transfer_bytes).sum()
             }
             Self::Get(get) => {
-                let key_bytes = get.keys.iter().chain(&get.hold_ids).map(|key| size_of_val(key) + key.len());
-                let key_count =
-                    get.keys.len() + get.hold_ids.len() + get.source_groups.len() + get.destination_groups.len();
-                key_bytes.sum::<usize>() + key_count.saturating_sub(1) * KEY_RESULT_BYTES
+                let key_bytes = get
+                    .keys
+                    .iter()
+                    .chain(&get.hold_ids)
+                    .chain(&get.idempotency_keys)
+                    .map(|key| size_of_val(key) + key.len());
+                key_bytes.sum::<usize>() + get.count_keys().saturating_sub(1) * KEY_RESULT_BYTES
             }
             Self::Scan(scan) => scan.prefix.len(),
             Self::Restore(restore) => restore.commands.len(),
@@ -254,6 +264,7 @@ impl Request {
             | Self::DeleteCursor(DeleteCursorRequest { name, .. }) => name.len(),
             Self::Deliver(delivery) => delivery.message.len(),
             Self::Reconcile(reconcile) => prost::Message::encoded_len(reconcile),
+            Self::Ledgers(request) => prost::Message::encoded_len(request),
             Self::Read(_)
             | Self::Trim(_)
             | Self::GetLeader(_)
@@ -279,6 +290,7 @@ impl Request {
             Self::History(request) => request.no_forward,
             Self::GetLeader(request) => request.no_forward,
             Self::Seal(request) => request.no_forward,
+            Self::Ledgers(request) => request.no_forward,
             Self::ListCredits(request) => request.no_forward,
             Self::ReadEntries(request) => request.no_forward,
             Self::Reconcile(request) => request.no_forward,
@@ -301,6 +313,7 @@ impl Request {
             Self::History(request) => request.no_forward = no_forward,
             Self::GetLeader(request) => request.no_forward = no_forward,
             Self::Seal(request) => request.no_forward = no_forward,
+            Self::Ledgers(request) => request.no_forward = no_forward,
             Self::ListCredits(request) => request.no_forward = no_forward,
             Self::ReadEntries(request) => request.no_forward = no_forward,
             Self::Reconcile(request) => request.no_forward = no_forward,
@@ -331,6 +344,7 @@ impl call_reply::Result {
             Self::History(reply) => reply.header,
             Self::GetLeader(reply) => reply.header,
             Self::Seal(reply) => reply.header,
+            Self::Ledgers(reply) => reply.header,
             Self::ListCredits(reply) => reply.header,
             Self::ReadEntries(reply) => reply.header,
             Self::Reconcile(reply) => reply.header,
@@ -354,6 +368,7 @@ impl call_reply::Result {
             Self::History(reply) => reply.header.as_mut(),
             Self::GetLeader(reply) => reply.header.as_mut(),
             Self::Seal(reply) => reply.header.as_mut(),
+            Self::Ledgers(reply) => reply.header.as_mut(),
             Self::ListCredits(reply) => reply.header.as_mut(),
             Self::ReadEntries(reply) => reply.header.as_mut(),
             Self::Reconcile(reply) => reply.header.as_mut(),
@@ -400,6 +415,7 @@ implement_conversions!(CommitCursor, CommitCursorRequest, CommitCursorReply);
 implement_conversions!(ListCursors, ListCursorsRequest, ListCursorsReply, |reply: Box<ListCursorsReply>| *reply);
 implement_conversions!(DeleteCursor, DeleteCursorRequest, DeleteCursorReply);
 implement_conversions!(Seal, SealRequest, SealReply);
+implement_conversions!(Ledgers, LedgersRequest, LedgersReply, |reply: Box<LedgersReply>| *reply);
 implement_conversions!(History, HistoryRequest, HistoryReply, |reply: Box<HistoryReply>| *reply);
 implement_conversions!(ListCredits, ListCreditsRequest, ListCreditsReply, |reply: Box<ListCreditsReply>| *reply);
 implement_conversions!(ReadEntries, ReadEntriesRequest, ReadEntriesReply, |reply: Box<ReadEntriesReply>| *reply);

@@ -62,10 +62,22 @@ impl NewHold {
 
 impl Hold {
     /// Returns the credit that pays this hold of `group`, with its headers, to `payee_key`. The hold's own account is in
-    /// `group`, and any other in the group that its key selects.
+    /// `group`, the payer of a rejected credit in the group of its debit, and any other in the group that its key selects.
     pub fn create_refund(&self, group: u32, payee_key: impl Into<Bytes>) -> Credit {
         let credit = Credit::new(payee_key, self.amount);
-        Credit { group: (credit.key == self.key).then_some(group), headers: self.headers.clone(), ..credit }
+        let payer_group = self.parse_source_group().filter(|_| self.get_payer() == Some(&credit.key));
+        let group = payer_group.or((credit.key == self.key).then_some(group));
+        Credit { group, headers: self.headers.clone(), ..credit }
+    }
+
+    /// Returns the payer of a rejected credit, if the caller may read it and the debit has format version 7.
+    pub fn get_payer(&self) -> Option<&Bytes> {
+        self.debit.as_ref().map(|debit| &debit.payer).filter(|payer| !payer.is_empty())
+    }
+
+    /// Returns the group in the ID of a rejected credit.
+    fn parse_source_group(&self) -> Option<u32> {
+        str::from_utf8(&self.id).ok()?.strip_prefix(REJECTED_CREDIT_PREFIX)?.split('/').next()?.parse().ok()
     }
 
     /// Returns whether this is a credit that its account has rejected.
@@ -123,6 +135,12 @@ impl AppendRequest {
     /// Makes the transfer also fund `hold`. In a capture, that keeps a part of the amount reserved.
     pub fn with_hold(mut self, hold: NewHold) -> Self {
         self.transfer.get_or_insert_default().new_hold = Some(hold);
+        self
+    }
+
+    /// Lets a capture exceed its hold, by a debit of the hold's account.
+    pub fn with_top_up(mut self) -> Self {
+        self.transfer.get_or_insert_default().top_up = true;
         self
     }
 

@@ -4,9 +4,9 @@ use std::fmt::Display;
 
 use crate::limits::*;
 use crate::v1::{
-    AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header, HistoryRequest, NewHold, NewRecord,
-    ReadRequest, ReconcileRequest, RestoreRequest, RestoreStep, ScanRequest, ScanScope, Transfer, call::Request,
-    transfer::Funding,
+    AccountChange, AccountState, AppendRequest, ClusterMetadata, Credit, Error, ErrorCode, GetRequest, Header,
+    HistoryRequest, LedgersRequest, NewHold, NewRecord, ReadRequest, ReconcileRequest, RestoreRequest, RestoreStep,
+    ScanRequest, ScanScope, Transfer, call::Request, ledgers_request::Change, transfer::Funding,
 };
 
 impl Request {
@@ -45,6 +45,7 @@ impl Request {
             Self::DeleteCursor(deletion) => validate_cursor_name(&deletion.name).map(|()| deletion.group)?,
             Self::GetLeader(query) => query.group,
             Self::Seal(seal) => seal.group,
+            Self::Ledgers(request) => validate_ledgers(request).map(|()| request.group)?,
             Self::ListCredits(list) => {
                 check_limit("max_records", list.max_records as usize, DEFAULT_READ_RECORDS).map(|()| list.group)?
             }
@@ -111,6 +112,7 @@ fn validate_append(append: &AppendRequest, metadata: &ClusterMetadata) -> Result
     let mut total_bytes = 0;
     for (index, record) in append.records.iter().enumerate() {
         validate_record(index, record)?;
+        record.account.iter().try_for_each(|change| validate_account_change(append, index, change))?;
         total_bytes += record.get_counted_bytes();
     }
     check_limit("the total size of keys and values in bytes", total_bytes, MAX_APPEND_BYTES)?;
@@ -157,6 +159,7 @@ fn validate_transfer(append: &AppendRequest, transfer: &Transfer, metadata: &Clu
     match &transfer.funding {
         Some(Funding::Payer(payer)) => {
             require!(debit > 0, "credits is empty and new_hold is unset: a transfer from a payer needs one of them");
+            require!(!transfer.top_up, "top_up is set, but it requires hold_id");
             require!(!payer.key.is_empty(), "payer: the key is empty");
             check_limit("payer: the key size in bytes", payer.key.len(), MAX_KEY_BYTES)
         }
@@ -195,6 +198,11 @@ fn validate_reconcile(request: &ReconcileRequest, metadata: &ClusterMetadata) ->
     check_group_exists("correction.position: ", source_group, metadata)?;
     let credits = correction.reversals.iter().map(|reversal| &reversal.credit);
     let credits = credits.chain(correction.replays.iter().map(|replay| &replay.credit));
+    let debits = correction.reversals.iter().map(|reversal| &reversal.debit);
+    for debit in debits.chain(correction.replays.iter().map(|replay| &replay.debit)).flatten() {
+        check_limit("debit: the size of payer in bytes", debit.payer.len(), MAX_KEY_BYTES)?;
+        check_limit("debit: the size of reference in bytes", debit.reference.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
+    }
     check_limit("the number of reversals and replays", credits.clone().count(), MAX_CORRECTION_CREDITS)?;
     credits
         .enumerate()
@@ -266,14 +274,48 @@ fn validate_producer(append: &AppendRequest) -> Result<(), Error> {
     Ok(())
 }
 
+/// Checks the record at `index` of `append`, which has `change`.
+fn validate_account_change(append: &AppendRequest, index: usize, change: &AccountChange) -> Result<(), Error> {
+    let record = &append.records[index];
+    let cause = if record.key.is_empty() {
+        "requires a key"
+    } else if !record.value.is_empty() || record.tombstone || record.add.is_some() || record.expires {
+        "excludes value, tombstone, add and expires"
+    } else if append.transfer.is_some() {
+        "excludes a transfer in the same append"
+    } else if change.state.is_some_and(|state| AccountState::try_from(state).is_err()) {
+        "has a state that is no value of AccountState"
+    } else if *change == AccountChange::default() {
+        "changes nothing: set create, state or minimum"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid_argument(format!("records[{index}]: account {cause}")))
+}
+
+fn validate_ledgers(request: &LedgersRequest) -> Result<(), Error> {
+    match &request.change {
+        None => Ok(()),
+        Some(Change::Add(prefix) | Change::Remove(prefix)) if prefix.is_empty() => {
+            Err(Error::invalid_argument("the prefix of the ledger is empty"))
+        }
+        Some(Change::Add(prefix) | Change::Remove(prefix)) => {
+            check_limit("the size of the ledger's prefix in bytes", prefix.len(), MAX_LEDGER_PREFIX_BYTES)
+        }
+    }
+}
+
 fn validate_get(get: &GetRequest) -> Result<(), Error> {
-    let system_count = get.hold_ids.len() + get.source_groups.len() + get.destination_groups.len();
-    require!(get.keys.len() + system_count > 0, "keys is empty: a get needs at least 1 key");
+    require!(get.count_keys() > 0, "keys is empty: a get needs at least 1 key");
     require!(
-        system_count == 0 || get.group.is_some(),
-        "group is unset: hold_ids, source_groups and destination_groups require it"
+        get.count_keys() == get.keys.len() || get.group.is_some(),
+        "group is unset: hold_ids, idempotency_keys, source_groups and destination_groups require it"
     );
-    check_limit("the key count", get.keys.len() + system_count, MAX_GET_KEYS)?;
+    check_limit("the key count", get.count_keys(), MAX_GET_KEYS)?;
+    for (index, key) in get.idempotency_keys.iter().enumerate() {
+        let name = format_args!("the size of idempotency_keys[{index}] in bytes");
+        check_range(name, key.len() as u64, MAX_IDEMPOTENCY_KEY_BYTES as u64)?;
+    }
     get.hold_ids.iter().try_for_each(|hold_id| validate_hold_id("an element of hold_ids", hold_id))?;
     get.keys.iter().enumerate().try_for_each(|(index, key)| validate_key("keys", index, key))
 }

@@ -34,6 +34,11 @@ impl UnbuiltPage {
             reply.incomplete = !record.attributes.is_last_in_append;
             reply.records.push(record.into());
         }
+        for (offset, payment) in page.iterate_payments() {
+            if let Ok(index) = reply.records.binary_search_by_key(&offset, |record| record.offset) {
+                reply.records[index].payment = Some(payment);
+            }
+        }
         let first_offset = (page.get_next_offset() - page.len() as u64).min(reply.end_offset);
         reply.next_offset = reply.records.last().map_or(first_offset, |record| record.offset + 1);
         reply

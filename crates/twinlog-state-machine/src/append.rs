@@ -10,9 +10,10 @@ use crate::command::put_headers;
 use crate::conditions::{BalanceUpdate, BalanceUpdates, KeyState, KeyStates, evaluate_append};
 use crate::request_result::encode_balances;
 use crate::{
-    AppliedState, CommandEncoder, CommandHeader, Fingerprint, HoldConflict, IndexKey, IndexQuery, IndexValue,
-    KeyBinding, LeaderState, LogView, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerLimits, ProducerTag, RecordRef, Refusal,
-    RequestId, RequestResult, ResultRef, Transaction, TransactionCounts, Transfer,
+    AppliedState, CommandEncoder, CommandHeader, Extension, Fingerprint, HoldConflict, IndexKey, IndexQuery,
+    IndexValue, KeyBinding, LeaderState, LogView, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerLimits, ProducerTag,
+    RecordRef, Refusal, RequestId, RequestResult, ResultKind, ResultRef, Transaction, TransactionCounts, Transfer,
+    check_record_keys,
 };
 
 /// A validated append.
@@ -160,7 +161,7 @@ impl<'a> Append<'a> {
             queries.push(IndexQuery::new(IndexKey::Record(key), false));
         }
         // These come last, so that a key which a condition examines too ends up with its value.
-        for record in self.request.records.iter().filter(|record| record.add.is_some()) {
+        for record in self.request.records.iter().filter(|record| record.has_balance()) {
             queries.push(IndexQuery::new(IndexKey::Record(&record.key), true));
         }
         queries
@@ -181,10 +182,11 @@ impl<'a> Append<'a> {
         })
     }
 
-    /// Evaluates the conditions and the balance changes, for records that would start at `first_offset`.
+    /// Evaluates the conditions and the balance changes, for records that would follow `state`.
     #[inline]
-    pub fn evaluate(&self, first_offset: u64, inputs: AppendInputs<'_>) -> Evaluation {
-        Evaluation(evaluate_append(self.request, first_offset, inputs.keys))
+    pub fn evaluate(&self, state: &AppliedState, inputs: AppendInputs<'_>) -> Evaluation {
+        let result = check_record_keys(&self.request.records, state.get_ledgers());
+        Evaluation(result.and_then(|()| evaluate_append(self.request, state.get_next_offset(), inputs.keys)))
     }
 
     /// Returns the cause of the request's refusal if the expiry of holds can remove it. The transaction of `transfer` is
@@ -192,7 +194,7 @@ impl<'a> Append<'a> {
     pub fn find_hold_conflict(
         &self,
         evaluation: &Evaluation,
-        transfer: Option<(&Transfer<'a>, Transaction<'_>)>,
+        transfer: Option<(&Transfer<'a>, Transaction<'a>)>,
     ) -> Option<HoldConflict<'a>> {
         match &evaluation.0 {
             &Err(Refusal::Overdraft { index, balance, delta, minimum }) => {
@@ -260,12 +262,22 @@ impl<'a> Append<'a> {
             Err(overdraft @ Refusal::Overdraft { .. }) if balance_limit != 0 => {
                 transaction.skip_request_records(records, std::iter::repeat(0));
                 let refusal = transfer.evaluate(&mut transaction, balance_limit).err();
-                Err(refusal.filter(|refusal| !matches!(refusal, Refusal::PayerOverdraft { .. })).unwrap_or(overdraft))
+                Err(refusal.filter(|refusal| refusal.get_payer_minimum().is_none()).unwrap_or(overdraft))
             }
             Err(refusal) => Err(refusal),
         };
         let (transfer_outcome, updates) = match result {
             Ok(result) => result,
+            Err(refusal) if header.format_version >= StoredVersion::V7 => {
+                let (error, outcome) = (refusal.to_error(), refusal.encode());
+                let mut transaction = transaction.restart(header);
+                transfer.log_decline(&mut transaction, error.code());
+                let writer = self.request.writer.as_bytes();
+                let header = CommandHeader { writer, result_kind: ResultKind::Decline, ..transaction.header };
+                let (header, records) = (self.add_result(header, &outcome), transaction.get_encoded_records());
+                let command = encoder.encode_extended_append(header, first_offset, std::iter::empty(), records);
+                return (command, Err(api::Error { logged: true, ..error }));
+            }
             Err(refusal) => return self.encode_refusal(encoder, header, refusal),
         };
         let balances: Vec<i64> = updates.iter().map(|update| update.balance).collect();
@@ -329,11 +341,21 @@ impl<'a> Append<'a> {
             put_headers(&mut output, &record.headers);
             encoded_headers.push(output);
         }
+        let mut encoded_extensions = Vec::new();
+        for update in updates.iter().filter(|update| update.account != Default::default()) {
+            let mut output = Vec::new();
+            Extension { account: update.account, debit: &[] }.encode(&mut output);
+            encoded_extensions.push(output);
+        }
+        let mut encoded_extensions = encoded_extensions.iter();
         let mut updates =
             updates.iter().zip(&mut text_buffers).map(|(update, buffer)| (update, buffer.format(update.balance)));
         let mut encoded_headers = encoded_headers.iter();
         let records = self.request.records.iter().map(|record| {
-            let update = record.add.and_then(|_| updates.next());
+            let update = record.has_balance().then(|| updates.next()).flatten();
+            let extension = update
+                .filter(|(update, _)| update.account != Default::default())
+                .and_then(|_| encoded_extensions.next());
             let headers = record.headers.first().and_then(|_| encoded_headers.next());
             RecordRef {
                 key: &record.key,
@@ -342,6 +364,7 @@ impl<'a> Append<'a> {
                 expires: record.expires,
                 change: update.map(|(update, _)| update.change),
                 headers: headers.map_or(&[], Vec::as_slice),
+                extension: extension.map_or(&[], Vec::as_slice),
                 ..RecordRef::default()
             }
         });
@@ -388,7 +411,9 @@ impl<'a> AppendInputs<'a> {
                 (IndexKey::Record(key), Some(IndexValue::Record(record)))
                     if !record.attributes.expires || record.offset >= trim_point.start_offset =>
                 {
-                    inputs.keys.push((key, Some(KeyState::new(record.offset, &record.value))));
+                    let state =
+                        KeyState { account: record.attributes.account, ..KeyState::new(record.offset, &record.value) };
+                    inputs.keys.push((key, Some(state)));
                 }
                 (IndexKey::Record(key), _) => inputs.keys.push((key, None)),
             }

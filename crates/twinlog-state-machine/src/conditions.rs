@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use twinlog_proto::v1::{self as api, condition::Kind};
 
-use crate::{LoggedChange, Refusal};
+use crate::{Account, LoggedChange, Refusal, apply_account_change};
 
 /// What a request examines of the latest record of a key.
 #[derive(Clone, Copy, Debug)]
@@ -11,15 +11,20 @@ pub(crate) struct KeyState {
     pub offset: u64,
     /// `None` if the record has another kind of value.
     pub balance: Option<i64>,
+    pub account: Account,
 }
 
 impl KeyState {
     pub fn new(offset: u64, value: &[u8]) -> Self {
-        Self { offset, balance: str::from_utf8(value).ok().and_then(|text| text.parse().ok()) }
+        Self {
+            offset,
+            balance: str::from_utf8(value).ok().and_then(|text| text.parse().ok()),
+            account: Account::default(),
+        }
     }
 
-    pub fn from_balance(offset: u64, balance: i64) -> Self {
-        Self { offset, balance: Some(balance) }
+    pub fn from_update(offset: u64, update: &BalanceUpdate) -> Self {
+        Self { offset, balance: Some(update.balance), account: update.account }
     }
 }
 
@@ -32,14 +37,15 @@ fn find_key(keys: &KeyStates<'_>, key: &[u8]) -> Option<usize> {
     keys.binary_search_by_key(&key, |(key, _)| key).ok()
 }
 
-/// The effect of one `add`.
+/// The effect of one `add`, or of one change of an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct BalanceUpdate {
     pub balance: i64,
     pub change: LoggedChange,
+    pub account: Account,
 }
 
-/// Returns the effect of each record with `add`, or the refusal of the whole append.
+/// Returns the effect of each record with `add` or `account`, or the refusal of the whole append.
 #[inline]
 pub(crate) fn evaluate_append(
     request: &api::AppendRequest,
@@ -49,7 +55,7 @@ pub(crate) fn evaluate_append(
     for (index, condition) in (0..).zip(&request.conditions) {
         check_condition(index, condition, next_offset, &keys)?;
     }
-    if request.records.iter().all(|record| record.add.is_none()) {
+    if !request.records.iter().any(api::NewRecord::has_balance) {
         return Ok(BalanceUpdates::new());
     }
     compute_balances(request, next_offset, keys)
@@ -96,7 +102,13 @@ fn compute_balances(
                 }
                 result => result?,
             };
-            *state = Some(KeyState { offset, balance: Some(update.balance) });
+            // The key is in no ledger, so any rules are left from one that was removed.
+            let update = BalanceUpdate { account: Account::default(), ..update };
+            *state = Some(KeyState::from_update(offset, &update));
+            updates.push(update);
+        } else if let Some(change) = &record.account {
+            let update = apply_account_change(index, change, *state)?;
+            *state = Some(KeyState::from_update(offset, &update));
             updates.push(update);
         } else {
             *state = (!record.tombstone).then(|| KeyState::new(offset, &record.value));
@@ -121,7 +133,8 @@ pub(crate) fn apply_change(
         return Err(Refusal::Overdraft { index, balance, delta, minimum });
     }
     let previous_offset = previous.map(|state| state.offset);
-    Ok(BalanceUpdate { balance: new_balance, change: LoggedChange { delta, previous_offset } })
+    let account = previous.map(|state| state.account).unwrap_or_default();
+    Ok(BalanceUpdate { balance: new_balance, change: LoggedChange { delta, previous_offset }, account })
 }
 
 #[cfg(test)]

@@ -112,6 +112,7 @@ pub fn compact_entry(
         | Command::RecoveryMark(_)
         | Command::GenerationFence { .. }
         | Command::AcceptLoss { .. }
+        | Command::SetLedgers(_)
         | Command::Seal { .. } => None,
     }
 }

@@ -30,6 +30,9 @@ enum ElementKind {
     RequireExisting = 13,
     NewHold = 14,
     Timeout = 15,
+    Account = 16,
+    AccountState = 17,
+    TopUp = 18,
 }
 
 impl Fingerprint {
@@ -47,6 +50,11 @@ impl Fingerprint {
             }
             if let Some(minimum) = record.add.and_then(|change| change.minimum) {
                 add_element(ElementKind::Minimum, &[], minimum.cast_unsigned());
+            }
+            if let Some(change) = &record.account {
+                add_element(ElementKind::Account, &[], change.create.into());
+                change.state.inspect(|state| add_element(ElementKind::AccountState, &[], *state as u64));
+                change.minimum.inspect(|minimum| add_element(ElementKind::Minimum, &[], minimum.cast_unsigned()));
             }
             if record.expires {
                 add_element(ElementKind::Expires, &[], 0);
@@ -84,6 +92,9 @@ fn visit_transfer_elements(transfer: &api::Transfer, mut add_element: impl FnMut
         Some(Funding::Payer(payer)) => add_element(ElementKind::Payer, &payer.key, payer.minimum.cast_unsigned()),
         Some(Funding::HoldId(hold_id)) => add_element(ElementKind::HoldId, hold_id, 0),
         None => {}
+    }
+    if transfer.top_up {
+        add_element(ElementKind::TopUp, &[], 0);
     }
     for credit in &transfer.credits {
         add_element(ElementKind::Credit, &credit.key, credit.amount);

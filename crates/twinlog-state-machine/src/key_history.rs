@@ -92,7 +92,7 @@ impl KeyHistory {
             if !self.get_search_range().contains(&offset) {
                 continue;
             }
-            let idempotency_key = command.slice_ref(header.get_idempotency_key().unwrap_or_default());
+            let idempotency_key = command.slice_ref(header.get_reference().unwrap_or_default());
             let encoded = api::Change { idempotency_key, ..build_change(&records, offset) }.encode_to_vec();
             self.encoded_bytes += encoded.len();
             // Without this copy, each change would keep the buffer of a whole block.

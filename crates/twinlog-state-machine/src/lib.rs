@@ -12,11 +12,14 @@ mod command;
 mod conditions;
 mod cursors;
 mod entry;
+mod extension;
 mod fingerprint;
 mod index;
 mod key_history;
 mod leader_state;
 mod ledger;
+mod ledgers;
+mod payment;
 mod producer;
 mod producer_limits;
 mod record;
@@ -36,15 +39,17 @@ pub use applied_state::{AppliedState, HoldConflict, HoldLocation, LedgerState, O
 pub use clock_reading::ClockReading;
 pub use command::{
     Command, CommandEncoder, CommandHeader, CreditOrigin, LoggedChange, ProducerId, ProducerIds, ProducerTag,
-    RecordRef, Records, RequestId, ResultRef, get_command, get_command_bytes,
+    RecordRef, Records, RequestId, ResultKind, ResultRef, get_command, get_command_bytes,
 };
 pub use cursors::{Cursor, Cursors};
 pub use entry::*;
+pub use extension::{Account, DebitRef, Extension};
 pub use fingerprint::Fingerprint;
 pub use index::*;
 pub use key_history::KeyHistory;
 pub use leader_state::{LeaderState, LogView};
 pub use ledger::*;
+pub use ledgers::Ledgers;
 pub use producer::{MAX_ATTEMPT_LEAD_MS, Producer};
 pub use producer_limits::ProducerLimits;
 pub use record::{LatestRecord, Record, RecordAttributes, ReplySize};

@@ -5,11 +5,12 @@ use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS, MAX_HEADERS, M
 use twinlog_proto::v1 as api;
 
 use crate::command::iterate_headers;
+use crate::extension::convert_debit;
 use crate::system_record::{SystemRecord, convert_headers, get_hold_id};
-use crate::{Command, CreditOrigin, LoggedChange};
+use crate::{Account, Command, CreditOrigin, Extension, LoggedChange};
 
-/// The most bytes that an `api::Record` takes in a reply besides its key, value, writer and headers.
-const MAX_ENCODING_OVERHEAD_BYTES: usize = 100;
+/// The most bytes that an `api::Record` takes in a reply besides its key, value, writer, headers and debit.
+const MAX_ENCODING_OVERHEAD_BYTES: usize = 150;
 /// Leaves room for the other fields of a reply.
 const MAX_ENCODED_RECORD_BYTES: usize = MAX_MESSAGE_BYTES - (64 << 10);
 /// The three tags and lengths of an `api::Header`.
@@ -51,6 +52,9 @@ pub struct RecordAttributes {
     pub headers: Bytes,
     pub change: Option<LoggedChange>,
     pub origin: Option<CreditOrigin>,
+    pub account: Account,
+    /// The encoding of a [`crate::DebitRef`]. Empty in a [`LatestRecord`].
+    pub debit: Bytes,
     pub expires: bool,
     pub is_system: bool,
     pub is_first_in_append: bool,
@@ -65,23 +69,28 @@ pub(crate) fn iterate_command_records(bytes: &Bytes, from_offset: u64) -> impl I
     };
     append.into_iter().flat_map(move |(header, records)| {
         let offsets = records.get_offsets();
-        records.skip_while(move |(offset, _)| *offset < from_offset).map(move |(offset, record)| Record {
-            offset,
-            key: bytes.slice_ref(record.key),
-            value: bytes.slice_ref(record.value),
-            is_tombstone: record.is_tombstone,
-            attributes: RecordAttributes {
-                timestamp_ms: header.timestamp_ms,
-                logical_time: header.get_logical_time(),
-                writer: bytes.slice_ref(header.writer),
-                headers: bytes.slice_ref(record.headers),
-                change: record.change,
-                origin: record.origin,
-                expires: record.expires,
-                is_system: record.is_system,
-                is_first_in_append: offset == offsets.start,
-                is_last_in_append: offset + 1 == offsets.end,
-            },
+        records.skip_while(move |(offset, _)| *offset < from_offset).map(move |(offset, record)| {
+            let Extension { account, debit } = Extension::parse(record.extension).unwrap_or_default();
+            Record {
+                offset,
+                key: bytes.slice_ref(record.key),
+                value: bytes.slice_ref(record.value),
+                is_tombstone: record.is_tombstone,
+                attributes: RecordAttributes {
+                    timestamp_ms: header.timestamp_ms,
+                    logical_time: header.get_logical_time(),
+                    writer: bytes.slice_ref(header.writer),
+                    headers: bytes.slice_ref(record.headers),
+                    change: record.change,
+                    origin: record.origin,
+                    account,
+                    debit: bytes.slice_ref(debit),
+                    expires: record.expires,
+                    is_system: record.is_system,
+                    is_first_in_append: offset == offsets.start,
+                    is_last_in_append: offset + 1 == offsets.end,
+                },
+            }
         })
     })
 }
@@ -115,7 +124,8 @@ pub struct ReplySize {
 impl ReplySize {
     /// Counts a further record.
     pub fn add_record(&mut self, record: &Record) {
-        let RecordAttributes { headers, writer, is_system, .. } = &record.attributes;
+        let RecordAttributes { headers, writer, is_system, debit, .. } = &record.attributes;
+        self.max_encoded_bytes += debit.len();
         self.add_parts(record.key.len() + record.value.len(), headers, writer, *is_system);
     }
 
@@ -162,6 +172,8 @@ impl From<Record> for api::Record {
             expires: attributes.expires,
             delta: attributes.change.map(|change| change.delta),
             previous_offset: attributes.change.and_then(|change| change.previous_offset),
+            account: attributes.account.to_api_account().map(Box::new),
+            debit: convert_debit(&attributes.debit, &attributes.debit),
             ..record
         }
     }
@@ -169,7 +181,7 @@ impl From<Record> for api::Record {
 
 impl From<Record> for LatestRecord {
     fn from(Record { offset, value, attributes, .. }: Record) -> Self {
-        Self { offset, value, attributes }
+        Self { offset, value, attributes: RecordAttributes { debit: Bytes::new(), ..attributes } }
     }
 }
 

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use twinlog_consensus::Entry;
+use twinlog_proto::v1 as api;
 
 use crate::command::get_command_bytes;
+use crate::payment::{derive_payment, estimate_payment_bytes};
 use crate::record::iterate_command_records;
 use crate::{Command, Record, ReplySize};
 
@@ -45,14 +47,22 @@ impl RecordPage {
         let Some(command) = get_command_bytes(entry) else { return };
         let Ok(Command::Append { header, records }) = Command::parse(command) else { return };
         let (mut record_count, mut size, mut next_offset) = (self.record_count, self.size, self.next_offset);
+        size.max_encoded_bytes += estimate_payment_bytes(&header, records);
         for (offset, record) in records.skip_while(|(offset, _)| *offset < self.next_offset).take(max_count) {
             size.add_parts(record.key.len() + record.value.len(), record.headers, header.writer, record.is_system);
+            size.max_encoded_bytes += record.extension.len();
             (record_count, next_offset) = (record_count + 1, offset + 1);
         }
         if record_count > self.record_count && is_accepted(record_count, size) {
             self.commands.push(command.clone());
             (self.record_count, self.size, self.next_offset) = (record_count, size, next_offset);
         }
+    }
+
+    /// Iterates over the events of the transfers in this page, each with the offset of its record. The
+    /// first and the last offset can be outside the page.
+    pub fn iterate_payments(&self) -> impl Iterator<Item = (u64, Box<api::Payment>)> {
+        self.commands.iter().filter_map(derive_payment)
     }
 
     /// Builds the records.

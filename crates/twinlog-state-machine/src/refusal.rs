@@ -35,6 +35,25 @@ pub enum Refusal {
     HoldNotOpen,
     #[error("transfer.hold_id: the credits and new_hold exceed the amount of the hold")]
     HoldExceeded,
+    // The refusals of version 7.
+    #[error("record {index}: the key is in a ledger, so only a transfer can change its balance")]
+    KeyInLedger { index: u32 },
+    #[error("record {index}: account is set, but the key is in no ledger; see twinlog ledger add")]
+    KeyOutsideLedgers { index: u32 },
+    #[error("transfer.credits[{index}]: the key is not in the same ledger as that of the payer")]
+    MixedLedgers { index: u32 },
+    #[error("record {index}: the account exists already")]
+    AccountExists { index: u32 },
+    #[error("record {index}: the account does not exist")]
+    AccountNotFound { index: u32 },
+    #[error("record {index}: the account has a balance or open holds, so it cannot be closed")]
+    AccountNotEmpty { index: u32 },
+    #[error("transfer.payer: the account does not exist")]
+    PayerNotFound,
+    #[error("transfer: the account of the payer or the hold is not open")]
+    PayerBlocked,
+    #[error("transfer.payer: the balance minus the debit is below the minimum of the account")]
+    AccountOverdraft { minimum: i64 },
 }
 
 impl Refusal {
@@ -51,19 +70,39 @@ impl Refusal {
             Self::Overdraft { index, .. } => (ErrorCode::Overdraft, index),
             Self::PayerNotABalance => (ErrorCode::NotABalance, 0),
             Self::PayerOverflow => (ErrorCode::BalanceOverflow, 0),
-            Self::PayerOverdraft { .. } => (ErrorCode::Overdraft, 0),
+            Self::PayerOverdraft { .. } | Self::AccountOverdraft { .. } => (ErrorCode::Overdraft, 0),
             Self::HoldExists => (ErrorCode::HoldExists, 0),
             Self::HoldNotOpen => (ErrorCode::HoldNotOpen, 0),
             Self::HoldExceeded => (ErrorCode::HoldExceeded, 0),
+            Self::KeyInLedger { index } | Self::KeyOutsideLedgers { index } | Self::MixedLedgers { index } => {
+                (ErrorCode::InvalidArgument, index)
+            }
+            Self::AccountExists { index } => (ErrorCode::AccountExists, index),
+            Self::AccountNotFound { index } => (ErrorCode::AccountNotFound, index),
+            Self::AccountNotEmpty { index } => (ErrorCode::AccountNotEmpty, index),
+            Self::PayerNotFound => (ErrorCode::AccountNotFound, 0),
+            Self::PayerBlocked => (ErrorCode::AccountBlocked, 0),
         };
         let failed_balance = self.get_failed_balance().into();
         api::Error { failed_index, failed_balance, ..api::Error::not_applied(code, self.to_string()) }
     }
 
+    /// Returns the minimum that the debit of a payer would pass.
+    pub(crate) fn get_payer_minimum(self) -> Option<i64> {
+        if let Self::PayerOverdraft { minimum } | Self::AccountOverdraft { minimum } = self {
+            Some(minimum)
+        } else {
+            None
+        }
+    }
+
     fn get_failed_balance(self) -> FailedBalance {
         match self {
             Self::NotABalance { .. } | Self::BalanceOverflow { .. } | Self::Overdraft { .. } => FailedBalance::Record,
-            Self::PayerNotABalance | Self::PayerOverflow | Self::PayerOverdraft { .. } => FailedBalance::Payer,
+            Self::PayerNotABalance
+            | Self::PayerOverflow
+            | Self::PayerOverdraft { .. }
+            | Self::AccountOverdraft { .. } => FailedBalance::Payer,
             _ => FailedBalance::Unspecified,
         }
     }
@@ -87,6 +126,15 @@ impl Refusal {
             Self::HoldExists => (11, 0, &[]),
             Self::HoldNotOpen => (12, 0, &[]),
             Self::HoldExceeded => (13, 0, &[]),
+            Self::KeyInLedger { index } => (14, index, &[]),
+            Self::KeyOutsideLedgers { index } => (15, index, &[]),
+            Self::MixedLedgers { index } => (16, index, &[]),
+            Self::AccountExists { index } => (17, index, &[]),
+            Self::AccountNotFound { index } => (18, index, &[]),
+            Self::AccountNotEmpty { index } => (19, index, &[]),
+            Self::PayerNotFound => (20, 0, &[]),
+            Self::PayerBlocked => (21, 0, &[]),
+            Self::AccountOverdraft { minimum } => (22, 0, &[minimum]),
         };
         let mut output = vec![kind];
         put_varint(&mut output, index.into());
@@ -114,6 +162,15 @@ impl Refusal {
             11 => Self::HoldExists,
             12 => Self::HoldNotOpen,
             13 => Self::HoldExceeded,
+            14 => Self::KeyInLedger { index },
+            15 => Self::KeyOutsideLedgers { index },
+            16 => Self::MixedLedgers { index },
+            17 => Self::AccountExists { index },
+            18 => Self::AccountNotFound { index },
+            19 => Self::AccountNotEmpty { index },
+            20 => Self::PayerNotFound,
+            21 => Self::PayerBlocked,
+            22 => Self::AccountOverdraft { minimum: read_value()? },
             _ => return Err(DecodeError("the kind of a refusal is unknown")),
         })
     }

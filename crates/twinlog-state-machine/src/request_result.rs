@@ -5,7 +5,7 @@ use twinlog_consensus::LogIndex;
 use twinlog_core::{Decoder, put_signed_varint};
 use twinlog_proto::v1::{self as api, ErrorCode};
 
-use crate::{Command, Fingerprint, Record, Refusal};
+use crate::{Command, Fingerprint, Record, Refusal, ResultKind};
 
 /// The logged outcome of one request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +43,7 @@ impl RequestResult {
     pub fn from_command(index: LogIndex, command: &Command<'_>) -> Option<Self> {
         let result = command.get_header()?.result?;
         let (index, first_offset) = match command {
+            Command::Append { header, .. } if header.result_kind == ResultKind::Decline => (index, None),
             Command::Append { records, .. } => (index, Some(records.get_offsets().start)),
             Command::Renewal { outcome_index, first_offset, .. } => (*outcome_index, *first_offset),
             _ => (index, None),
@@ -61,6 +62,12 @@ impl RequestResult {
             deduplicated: true,
             ..Default::default()
         })
+    }
+
+    /// Returns what a caller learns about the result without its request.
+    pub fn to_request_outcome(&self) -> api::RequestOutcome {
+        let decline = if self.first_offset.is_some() { 0 } else { self.decode_refusal().code };
+        api::RequestOutcome { first_offset: self.first_offset, decline }
     }
 
     /// Returns false if `request` differs from the request that this result belongs to.

@@ -8,6 +8,7 @@ use twinlog_proto::v1::{self as api, system_record::Row};
 
 use crate::CreditOrigin;
 use crate::command::{iterate_headers, put_headers, read_group};
+use crate::extension::convert_debit;
 
 // The first byte of a [`RowKey`]. A system record without a key is a credit in the outbox.
 /// The key of a client. It is stored without this byte.
@@ -18,6 +19,10 @@ const KIND_HOLD: u8 = 3;
 const KIND_TIMER: u8 = 4;
 const KIND_REJECTION: u8 = 5;
 const KIND_DEBIT_COPY: u8 = 6;
+const KIND_DECLINE: u8 = 7;
+
+/// The flag of [`CreditRef::is_in_ledger`].
+const CREDIT_IS_IN_LEDGER: u8 = 1;
 
 /// The key of a balance or of a system record.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,7 +100,7 @@ pub(crate) fn get_hold_id(system_key: &[u8]) -> Option<&[u8]> {
 }
 
 /// An amount that is due to a key. Outbox records, deliveries and holds share its encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CreditRef<'a> {
     pub key: &'a [u8],
     /// Not negative.
@@ -105,21 +110,21 @@ pub struct CreditRef<'a> {
     pub balance_limit: u64,
     /// In the encoding of [`crate::RecordRef::headers`].
     pub headers: &'a [u8],
+    /// Set if the source has debited the credit within a ledger, so that its account must exist. In a hold, set if
+    /// [`crate::Account::held`] includes it. Needs version 7.
+    pub is_in_ledger: bool,
+    /// The encoding of a [`crate::DebitRef`]. Needs version 7 unless it is empty.
+    pub debit: &'a [u8],
 }
 
 impl<'a> CreditRef<'a> {
-    /// Appends the encoding of a validated `credit`.
-    pub(crate) fn encode_request(credit: &api::Credit, output: &mut Vec<u8>) {
-        let amount = credit.amount.cast_signed();
-        CreditRef {
-            key: &credit.key,
-            amount,
-            requires_existing: credit.require_existing,
-            balance_limit: 0,
-            headers: &[],
-        }
-        .encode(output);
-        put_headers(output, &credit.headers);
+    /// Converts a validated `credit`, whose encoded debit is the first `debit_bytes` of `buffer`. Its headers replace the rest.
+    pub(crate) fn from_request(credit: &'a api::Credit, buffer: &'a mut Vec<u8>, debit_bytes: usize) -> Self {
+        buffer.truncate(debit_bytes);
+        put_headers(buffer, &credit.headers);
+        let (debit, headers) = buffer.split_at(debit_bytes);
+        let (amount, requires_existing) = (credit.amount.cast_signed(), credit.require_existing);
+        Self { key: &credit.key, amount, requires_existing, headers, debit, ..Self::default() }
     }
 
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
@@ -129,6 +134,12 @@ impl<'a> CreditRef<'a> {
             output.push(0);
             put_varint(output, self.balance_limit);
         }
+        let flags = u8::from(self.is_in_ledger) * CREDIT_IS_IN_LEDGER;
+        if flags != 0 || !self.debit.is_empty() {
+            // A limit of 0 announces these.
+            output.extend_from_slice(&[0, 0, flags]);
+            twinlog_core::put_prefixed_bytes(output, self.debit);
+        }
         twinlog_core::put_prefixed_bytes(output, self.key);
         output.extend_from_slice(self.headers);
     }
@@ -136,15 +147,21 @@ impl<'a> CreditRef<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut decoder = Decoder::new(bytes);
         let amount_and_flag = decoder.read_varint()?;
-        let (balance_limit, key) = match decoder.read_prefixed_bytes()? {
-            [] => (decoder.read_varint()?, decoder.read_prefixed_bytes()?),
-            key => (0, key),
-        };
-        if key.is_empty() {
-            return Err(DecodeError("the key of a credit is empty"));
-        }
         let amount = (amount_and_flag >> 1).cast_signed();
-        Ok(Self { key, amount, requires_existing: amount_and_flag & 1 != 0, balance_limit, headers: decoder.remaining })
+        let mut credit = Self { amount, requires_existing: amount_and_flag & 1 != 0, ..Self::default() };
+        loop {
+            credit.key = decoder.read_prefixed_bytes()?;
+            if !credit.key.is_empty() {
+                return Ok(Self { headers: decoder.remaining, ..credit });
+            }
+            match decoder.read_varint()? {
+                0 => {
+                    credit.is_in_ledger = decoder.read_u8()? & CREDIT_IS_IN_LEDGER != 0;
+                    credit.debit = decoder.read_prefixed_bytes()?;
+                }
+                balance_limit => credit.balance_limit = balance_limit,
+            }
+        }
     }
 }
 
@@ -268,6 +285,11 @@ pub enum SystemRecord<'a> {
         /// Set if the credit may have been applied.
         is_in_doubt: bool,
     },
+    /// A transfer that was declined. It is a tombstone, so it outlives no trim. Needs version 7.
+    Decline {
+        /// An encoded [`api::Payment`] without its `reference`.
+        payment: &'a [u8],
+    },
 }
 
 impl<'a> SystemRecord<'a> {
@@ -319,6 +341,7 @@ impl<'a> SystemRecord<'a> {
                 checksum: key.read_u32()?,
                 is_in_doubt: !value.remaining.is_empty(),
             },
+            KIND_DECLINE => Self::Decline { payment: value.remaining },
             _ => return Err(DecodeError("the kind of a system record is unknown")),
         })
     }
@@ -329,6 +352,7 @@ impl<'a> SystemRecord<'a> {
             Self::Outbox { .. } => return None,
             Self::Settled { destination_group, .. } => RowKey::for_settled_position(destination_group),
             Self::DebitCopy { .. } => RowKey::new(KIND_DEBIT_COPY, &[]),
+            Self::Decline { .. } => RowKey::new(KIND_DECLINE, &[]),
             Self::Received { source_group, .. } => RowKey::for_received_position(source_group),
             Self::Hold { id, .. } | Self::ClosedHold { id, .. } => RowKey::for_hold(id),
             Self::Timer { delay_ms, number, .. } => RowKey::for_timer(delay_ms, number),
@@ -337,7 +361,10 @@ impl<'a> SystemRecord<'a> {
     }
 
     pub(crate) fn is_tombstone(&self) -> bool {
-        matches!(self, Self::ClosedHold { .. } | Self::DebitCopy { .. } | Self::Timer { timer: None, .. })
+        matches!(
+            self,
+            Self::ClosedHold { .. } | Self::DebitCopy { .. } | Self::Decline { .. } | Self::Timer { timer: None, .. }
+        )
     }
 
     pub(crate) fn encode_value(&self, output: &mut Vec<u8>) {
@@ -373,6 +400,7 @@ impl<'a> SystemRecord<'a> {
                 output.extend_from_slice(timer.hold_id);
             }
             Self::Timer { timer: None, .. } => {}
+            Self::Decline { payment } => output.extend_from_slice(payment),
             Self::Rejection { is_in_doubt, .. } => output.extend(is_in_doubt.then_some(1)),
         }
     }
@@ -385,8 +413,10 @@ impl<'a> SystemRecord<'a> {
             amount: credit.amount.cast_unsigned(),
             deadline_ms,
             headers: convert_headers(credit.headers, value),
+            debit: convert_debit(credit.debit, value),
         };
-        let convert_debit = |group, ChannelPosition { sequence, generation, term }, credit: CreditRef<'_>| {
+        let convert_outbox = |group, ChannelPosition { sequence, generation, term }, credit: CreditRef<'_>| {
+            let debit = convert_debit(credit.debit, value);
             let credit = api::Credit {
                 group: Some(group),
                 key: value.slice_ref(credit.key),
@@ -394,16 +424,16 @@ impl<'a> SystemRecord<'a> {
                 require_existing: credit.requires_existing,
                 headers: convert_headers(credit.headers, value),
             };
-            api::OutboxCredit { sequence, credit: Some(credit), generation, term }
+            api::OutboxCredit { sequence, credit: Some(credit), generation, term, debit }
         };
         Some(match self {
             Self::Outbox { destination_group, generation, term, credit } => {
                 let position = ChannelPosition { sequence: offset, generation, term };
-                Row::Outbox(convert_debit(destination_group, position, credit))
+                Row::Outbox(convert_outbox(destination_group, position, credit))
             }
             Self::DebitCopy { destination_group, position, predecessor, timestamp_ms, logical_time, credit } => {
                 Row::DebitCopy(api::DebitCopy {
-                    outbox: Some(convert_debit(destination_group, position, credit)),
+                    outbox: Some(convert_outbox(destination_group, position, credit)),
                     predecessor: Some(predecessor.to_api_position(destination_group)),
                     timestamp: timestamp_ms,
                     logical_time,
@@ -417,7 +447,7 @@ impl<'a> SystemRecord<'a> {
             Self::Hold { id, hold } => Row::Hold(convert_hold(id, hold)),
             Self::ClosedHold { id, hold, has_expired: false } => Row::ClosedHold(convert_hold(id, hold)),
             Self::ClosedHold { id, hold, has_expired: true } => Row::ExpiredHold(convert_hold(id, hold)),
-            Self::Timer { .. } | Self::Rejection { .. } => return None,
+            Self::Timer { .. } | Self::Rejection { .. } | Self::Decline { .. } => return None,
         })
     }
 }

@@ -22,6 +22,15 @@ pub struct CommandLine {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Declare the ledger, and open its own accounts
+    Init,
+    /// Open accounts
+    Open {
+        #[arg(required = true)]
+        accounts: Vec<String>,
+    },
+    /// Stop the debits and credits of an account
+    Freeze { account: String },
     /// Move money. Repeating the command with the same --id moves nothing more
     Transfer(Transfer),
     /// Print the balance of an account
@@ -79,6 +88,14 @@ impl CommandLine {
         let config = ClientConfig { network: Network::new(&self.tls)?, ..ClientConfig::default() };
         let ledger = Ledger::new(Client::connect(&self.endpoints, config).await?);
         let result = match self.command {
+            Command::Init => ledger.create_ledger().await.map(|()| TransferResult::Completed)?,
+            Command::Open { accounts } => {
+                for account in accounts {
+                    ledger.open_account(&account).await?;
+                }
+                TransferResult::Completed
+            }
+            Command::Freeze { account } => ledger.freeze_account(&account).await.map(|()| TransferResult::Completed)?,
             Command::Transfer(transfer) => ledger.execute_transfer(&transfer).await?,
             Command::Authorize { order, amount, timeout_s } => {
                 ledger.authorize_payment(&order, amount, Duration::from_secs(timeout_s)).await?

@@ -8,14 +8,14 @@ mod payments;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use twinlog_client::{AppendRequest, Client, Credit, ErrorCode, GetRequest, Payer, Snapshot};
+use twinlog_client::{AccountState, AppendRequest, Client, Credit, ErrorCode, GetRequest, NewRecord, Payer, Snapshot};
 
 pub use cli::CommandLine;
 pub use payments::{Capture, Order};
 
 /// The source of deposits, and the only account whose balance may be negative.
 pub const EXTERNAL_ACCOUNT: &str = "external";
-/// Starts the key of every account, and no other key.
+/// The prefix of the declared ledger.
 pub const ACCOUNT_PREFIX: &str = "account/";
 /// Two names fit in an idempotency key.
 const MAX_NAME_BYTES: usize = 48;
@@ -42,14 +42,20 @@ pub struct Transfer {
 /// The final result of a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferResult {
-    /// The debit is durable, and every credit is applied or will be.
+    /// The debit is durable, and every credit will be applied, or else kept as a rejected credit.
     Completed,
-    /// The account, the hold or the refundable amount was insufficient, or the hold is closed. Nothing has changed.
+    /// The account, the hold or the refundable amount was insufficient, the hold is closed, or the payer is not open.
+    /// Nothing has changed.
     Rejected,
 }
 
 fn format_account_key(account: &str) -> anyhow::Result<String> {
     join_names(ACCOUNT_PREFIX, &[account])
+}
+
+/// One fee account for the cluster would receive every payment.
+fn format_fee_key(group: u32) -> String {
+    format!("{ACCOUNT_PREFIX}fees/{group}")
 }
 
 fn join_names(prefix: &str, names: &[&str]) -> anyhow::Result<String> {
@@ -77,26 +83,54 @@ impl Ledger {
         Self { client }
     }
 
+    /// Declares the ledger, and opens the external account and the fee account of each group. It is safe to repeat.
+    pub async fn create_ledger(&self) -> anyhow::Result<()> {
+        self.client.declare_ledger(ACCOUNT_PREFIX).await?;
+        for group in 0..self.client.get_metadata().groups.len() as u32 {
+            self.open_key(format_fee_key(group), Some(group), 0).await?;
+        }
+        // This limit on the sum of all deposits ensures that no credit overflows.
+        self.open_key(format_account_key(EXTERNAL_ACCOUNT)?, None, -i64::MAX).await
+    }
+
+    /// Opens `account`, unless it exists.
+    pub async fn open_account(&self, account: &str) -> anyhow::Result<()> {
+        self.open_key(format_account_key(account)?, None, 0).await
+    }
+
+    async fn open_key(&self, key: String, group: Option<u32>, minimum: i64) -> anyhow::Result<()> {
+        match self
+            .client
+            .append(AppendRequest { group, ..AppendRequest::new([NewRecord::open_account(key, minimum)]) })
+            .await
+        {
+            Err(error) if error.code() != ErrorCode::AccountExists => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stops the debits and credits of `account`, whichever process sends them.
+    pub async fn freeze_account(&self, account: &str) -> anyhow::Result<()> {
+        let record = NewRecord::set_account_state(format_account_key(account)?, AccountState::Frozen);
+        Ok(self.client.append(AppendRequest::new([record])).await.map(drop)?)
+    }
+
     /// Returns the group that holds `account`.
     pub fn find_account_group(&self, account: &str) -> anyhow::Result<u32> {
         let group = self.client.get_metadata().find_group(format_account_key(account)?.as_bytes());
         group.context("the cluster metadata has no hash ranges")
     }
 
-    /// Returns what `account` can spend, which is 0 for an account that was never used.
+    /// Returns what `account` can spend.
     pub async fn get_balance(&self, account: &str) -> anyhow::Result<i64> {
         let reply = self.client.get(GetRequest::new([format_account_key(account)?])).await?;
-        match &reply.results[0].record {
-            Some(record) => record.parse_balance().with_context(|| format!("account {account} holds no balance")),
-            None => Ok(0),
-        }
+        let balance = reply.results[0].record.as_ref().and_then(|record| record.parse_balance());
+        balance.with_context(|| format!("account {account} does not exist"))
     }
 
     /// Executes `transfer` at most once, and returns its result. After an error, call this again.
     pub async fn execute_transfer(&self, transfer: &Transfer) -> anyhow::Result<TransferResult> {
-        let payer_key = format_account_key(&transfer.from)?.into();
-        // This limit on the sum of all deposits ensures that no credit overflows.
-        let payer = Payer { key: payer_key, minimum: if transfer.from == EXTERNAL_ACCOUNT { -i64::MAX } else { 0 } };
+        let payer = Payer::new(format_account_key(&transfer.from)?);
         let credit = Credit::new(format_account_key(&transfer.to)?, check_amount(transfer.amount)?);
         let request = AppendRequest { credit_wait_ms: CREDIT_WAIT_MS, ..AppendRequest::new_transfer(payer, [credit]) };
         self.execute_step(join_names("transfer/", &[&transfer.from, &transfer.id])?, request).await
@@ -116,12 +150,12 @@ impl Ledger {
     }
 
     async fn execute_step(&self, idempotency_key: String, request: AppendRequest) -> anyhow::Result<TransferResult> {
-        use ErrorCode::{BalanceOverflow, HoldExceeded, HoldNotOpen, IdempotencyMismatch, Overdraft};
+        use ErrorCode::{AccountBlocked, BalanceOverflow, HoldExceeded, HoldNotOpen, IdempotencyMismatch, Overdraft};
         let Err(error) = self.client.append(request.with_idempotency_key(idempotency_key.clone())).await else {
             return Ok(TransferResult::Completed);
         };
         match error.code() {
-            Overdraft | BalanceOverflow | HoldNotOpen | HoldExceeded => Ok(TransferResult::Rejected),
+            Overdraft | AccountBlocked | BalanceOverflow | HoldNotOpen | HoldExceeded => Ok(TransferResult::Rejected),
             IdempotencyMismatch => bail!("{idempotency_key:?} was used for another transfer"),
             _ => Err(error.into()),
         }

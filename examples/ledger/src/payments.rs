@@ -6,7 +6,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use twinlog_client::{AppendRequest, Condition, Credit, GetRequest, NewHold, NewRecord, Payer};
 
-use crate::{ACCOUNT_PREFIX, Ledger, TransferResult, check_amount, format_account_key, join_names};
+use crate::{Ledger, TransferResult, check_amount, format_account_key, format_fee_key, join_names};
 
 /// The operator keeps this fraction of each capture, rounded down.
 const FEE_DIVISOR: u64 = 100;
@@ -29,7 +29,7 @@ pub struct Capture {
     /// The merchant's account
     #[arg(long)]
     pub merchant: String,
-    /// At most the authorized amount. It includes the fee
+    /// It includes the fee. What exceeds the authorization, such as a tip, comes from the payer's balance
     #[arg(long, allow_negative_numbers = true)]
     pub amount: i64,
 }
@@ -58,17 +58,15 @@ impl Ledger {
         let (group, amount) = (self.find_account_group(&order.payer)?, check_amount(capture.amount)?);
         let fee = amount / FEE_DIVISOR;
         let credits = [
-            Credit::new(format_account_key(&capture.merchant)?, amount - fee)
-                .with_header("order", order.format_key("")?),
-            // One fee account for the cluster would receive every payment.
-            Credit::new(format!("{ACCOUNT_PREFIX}fees/{group}"), fee).with_group(group),
+            Credit::new(format_account_key(&capture.merchant)?, amount - fee),
+            Credit::new(format_fee_key(group), fee).with_group(group),
         ];
         let credits = credits.into_iter().filter(|credit| credit.amount > 0);
         let payment_key = order.format_key("payment/")?;
         let request = AppendRequest {
             conditions: vec![Condition::require_absent(payment_key.clone())],
             records: vec![NewRecord::put(payment_key, serde_json::to_vec(capture)?)],
-            ..AppendRequest::new_capture(group, order.format_key("")?, credits)
+            ..AppendRequest::new_capture(group, order.format_key("")?, credits).with_top_up()
         };
         self.execute_step(order.format_key("capture/")?, request).await
     }

@@ -86,7 +86,7 @@ pub fn convert_reply(reply: WireReply) -> Result<Success, Failure> {
         WireReply::Append(api::AppendReply { header, first_offset, copies, balances, deduplicated, .. }) => {
             (header, Body::Append(Acknowledgement { first_offset, copies, balances, deduplicated }))
         }
-        WireReply::Get(api::GetReply { header, results, end_offset }) => {
+        WireReply::Get(api::GetReply { header, results, end_offset, .. }) => {
             let records = results.into_iter().map(|result| result.record.map(convert_record)).collect();
             (header, Body::Get { records, end_offset })
         }

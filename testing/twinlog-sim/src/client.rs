@@ -151,6 +151,9 @@ impl Simulation {
             let mut request = draw_request(&mut self.random, group, history, &self.config);
             if self.config.transfer_share > 0.0 && self.random.random_bool(self.config.transfer_share) {
                 request = self.draw_ledger_request(group, request);
+                if self.config.has_ledgers {
+                    request = self.draw_account_request(group, request);
+                }
             }
             let share = self.config.idempotency_share;
             if let Request::Append(append) = &mut request
@@ -355,6 +358,7 @@ fn get_result_name(result: &CallResult) -> &'static str {
         CallResult::GetLeader(_) => "leader_queries",
         CallResult::ReadEntries(_) => "entry_pages",
         CallResult::Seal(_) => "seals",
+        CallResult::Ledgers(_) => "ledger_calls",
         CallResult::Restore(_) => "restore_steps",
         CallResult::ListCredits(_) => "credit_lists",
         CallResult::Reconcile(_) => "reconciliations",

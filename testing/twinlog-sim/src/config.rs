@@ -46,6 +46,8 @@ pub struct SimulationConfig {
     pub idempotency_share: f64,
     /// The share of the requests that use transfers, holds or seals.
     pub transfer_share: f64,
+    /// Whether most of those use declared ledgers, and others declare those and change their accounts.
+    pub has_ledgers: bool,
     /// The share of the messages with credits that are lost without a fault.
     pub channel_message_loss: f64,
     /// One value in a hundred is up to 30 times larger, and so exceeds a WAL file or a segment.
@@ -93,6 +95,7 @@ impl SimulationConfig {
             history_share: 0.0,
             idempotency_share: 0.0,
             transfer_share: 0.0,
+            has_ledgers: false,
             channel_message_loss: 0.02,
             max_value_bytes: 200,
             cold_key_count: 60,

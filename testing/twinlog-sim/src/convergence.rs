@@ -243,10 +243,9 @@ impl Simulation {
         }
         let request = AdminRequest::ReadReplica(ReadRequest { group, from_offset, ..ReadRequest::default() });
         let Some(AdminReply::Read(reply)) = self.call_admin(node_id, request)? else { return Ok(from_offset) };
-        let expected =
-            self.checker.get_history(group as usize).1.records.get(from_offset as usize..).unwrap_or_default();
         require!(
-            expected.starts_with(&reply.records),
+            reply.records.is_empty()
+                || self.checker.get_history(group as usize).1.has_records_at(from_offset, &reply.records),
             CommitOrder,
             "group {group} on node {node_id}: the records from offset {from_offset} differ from the committed ones"
         );

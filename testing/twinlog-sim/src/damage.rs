@@ -48,7 +48,7 @@ impl Simulation {
             let request = AppendRequest::new([NewRecord::put("", "")].into_iter().chain(records.iter().cloned()));
             Request::Append(AppendRequest { group: Some(group), generation: generation.0, ..request })
         };
-        records.chunks(20).map(create_append).collect()
+        self.create_ledger_removals(group).into_iter().chain(records.chunks(20).map(create_append)).collect()
     }
 
     /// Returns the offsets that the replica on a running node has given up.

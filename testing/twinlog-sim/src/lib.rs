@@ -5,6 +5,7 @@
 //! [`run_seed`] runs a random fault schedule, and a [`Simulation`] runs a scripted one.
 //! [`run_benchmark`] measures a large cluster through one fault.
 
+mod accounts;
 mod backup;
 mod benchmark;
 mod capacity;
@@ -50,7 +51,8 @@ pub use fault::{Fault, FaultId};
 pub use network::Target;
 pub use rejoin_check::run_rejoin_seed;
 pub use schedule::{
-    RunSummary, run_backup_seed, run_consumer_seed, run_history_seed, run_seed, run_slow_node_seed, run_transfer_seed,
+    RunSummary, run_backup_seed, run_consumer_seed, run_history_seed, run_ledger_seed, run_seed, run_slow_node_seed,
+    run_transfer_seed,
 };
 pub use simulation::{Simulation, Statistics};
 pub use store_capacity::StoreCounts;

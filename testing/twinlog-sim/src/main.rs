@@ -14,8 +14,8 @@ use std::{
 use clap::{Parser, Subcommand};
 use tracing::Level;
 use twinlog_sim::{
-    BenchmarkOptions, Statistics, run_backup_seed, run_benchmark, run_consumer_seed, run_history_seed, run_rejoin_seed,
-    run_seed, run_slow_node_seed, run_transfer_seed,
+    BenchmarkOptions, Statistics, run_backup_seed, run_benchmark, run_consumer_seed, run_history_seed, run_ledger_seed,
+    run_rejoin_seed, run_seed, run_slow_node_seed, run_transfer_seed,
 };
 
 #[global_allocator]
@@ -37,6 +37,9 @@ struct Arguments {
     /// Add transfers, holds and seals to the load
     #[arg(long)]
     transfers: bool,
+    /// Add transfers, ledgers and the rules of accounts to the load, and for every fifth seed a backup
+    #[arg(long, conflicts_with = "transfers")]
+    ledgers: bool,
     /// Add histories and reads from a time to the load, and for odd seeds transfers
     #[arg(long, conflicts_with = "transfers")]
     histories: bool,
@@ -122,6 +125,8 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
         let seed = arguments.seed.wrapping_add(index);
         let result = if arguments.histories {
             run_history_seed(seed)
+        } else if arguments.ledgers {
+            run_ledger_seed(seed)
         } else if arguments.rejoin {
             run_rejoin_seed(seed)
         } else if arguments.slow_nodes {

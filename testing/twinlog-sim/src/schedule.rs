@@ -99,6 +99,11 @@ pub fn run_transfer_seed(seed: u64) -> Result<RunSummary, Violation> {
     catch_panic(|| run_schedule(seed, SimulationConfig::draw_transfer_load, false))
 }
 
+/// Like [`run_transfer_seed`], with ledgers and the rules of accounts. One seed in five has a backup.
+pub fn run_ledger_seed(seed: u64) -> Result<RunSummary, Violation> {
+    catch_panic(|| run_schedule(seed, SimulationConfig::draw_account_load, seed.is_multiple_of(5)))
+}
+
 /// Like [`run_seed`], or in two of three seeds like [`run_transfer_seed`], with a backup that starts under load.
 pub fn run_backup_seed(seed: u64) -> Result<RunSummary, Violation> {
     catch_panic(|| {
@@ -198,6 +203,7 @@ fn run_schedule(seed: u64, edit_config: fn(&mut SimulationConfig), has_backup: b
     }
     if has_backup { simulation.finish_with_backup() } else { simulation.finish() }?;
     simulation.check_formats()?;
+    simulation.count_account_outcomes();
     let (simulated_time, digest) = (simulation.now, simulation.digest.digest());
     Ok(RunSummary { simulated_time, statistics: simulation.take_statistics(), digest })
 }

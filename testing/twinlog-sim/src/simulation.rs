@@ -118,7 +118,7 @@ impl Simulation {
             operator: Operator::default(),
             backup: None,
             restore_calls: RestoreCalls::default(),
-            checker: Checker::new(config.group_count as usize),
+            checker: Checker::new(config.group_count as usize, config.format_version),
             metadata_versions: BTreeMap::new(),
             faults: BTreeMap::new(),
             fault_count: 0,

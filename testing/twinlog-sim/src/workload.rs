@@ -138,7 +138,8 @@ pub(crate) fn draw_version_2_fields(
 ) {
     if random.random_bool(share) {
         for record in &mut request.records {
-            record.expires = random.random();
+            // An account that expired would take its money with it.
+            record.expires = random.random::<bool>() && !(record.has_balance() && record.key.starts_with(b"account-"));
             if random.random_ratio(1, 4) {
                 *record = std::mem::take(record).with_header("header", key_count.to_string());
             }

@@ -13,7 +13,9 @@ use twinlog_client::{
 };
 
 use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
-use crate::messages::{Command, Completion, CompletionBatch, ConnectOptions, NextRecords, Snapshot, command::Kind};
+use crate::messages::{
+    Command, Completion, CompletionBatch, ConnectOptions, Ledger, NextRecords, Snapshot, command::Kind,
+};
 
 /// Runs the connections of all clients of this class loader. Its threads never enter the Java VM, and end with the last one.
 static RUNTIME: Mutex<Weak<Runtime>> = Mutex::new(Weak::new());
@@ -172,6 +174,24 @@ impl CommandExecutor {
                 let commit = self.client.with_timeout(timeout).commit_positions(&request.cursor, request.positions);
                 let commit = async { commit.await.map(|()| Completion::default()) };
                 self.spawn_task(id, &self.cancellation, Outcome::Unknown, commit);
+            }
+            Kind::DeclareLedger(prefix) => {
+                let client = self.client.with_timeout(timeout);
+                let declaration = async move { client.declare_ledger(prefix).await.map(|()| Completion::default()) };
+                self.spawn_task(id, &self.cancellation, Outcome::Unknown, declaration);
+            }
+            Kind::RemoveLedger(prefix) => {
+                let client = self.client.with_timeout(timeout);
+                let removal = async move { client.remove_ledger(prefix).await.map(|()| Completion::default()) };
+                self.spawn_task(id, &self.cancellation, Outcome::Unknown, removal);
+            }
+            Kind::ListLedgers(_) => {
+                let client = self.client.with_timeout(timeout);
+                self.spawn_read(id, &self.cancellation, async move {
+                    let convert = |twinlog_client::Ledger { prefix, missing_groups }| Ledger { prefix, missing_groups };
+                    let ledgers = client.list_ledgers().await?.into_iter().map(convert).collect();
+                    Ok(Completion { ledgers, ..Completion::default() })
+                });
             }
             Kind::ListHolds(command) => {
                 let client = self.client.with_timeout(timeout);

@@ -20,6 +20,7 @@ from ._native import (
     GetReply,
     HistoryReply,
     Hold,
+    Ledger,
     ListCursorsReply,
     NewRecord,
     Operation,
@@ -27,6 +28,7 @@ from ._native import (
     Record,
     ReplyStream,
     Request,
+    RequestOutcome,
     ScanReply,
     Snapshot,
     Transfer,
@@ -150,6 +152,22 @@ class AsyncClient(BaseClient):
     async def delete_cursor(self, name: str, group: int, **options: Unpack[CursorOptions]) -> bool:
         """See `Client.delete_cursor`."""
         return await self._execute_request(Request.create_cursor_deletion(name, group, **options))
+
+    async def declare_ledger(self, prefix: str | bytes) -> None:
+        """See `Client.declare_ledger`."""
+        await _run_operation(self._get_connection().declare_ledger(prefix))
+
+    async def remove_ledger(self, prefix: str | bytes) -> None:
+        """See `Client.remove_ledger`."""
+        await _run_operation(self._get_connection().remove_ledger(prefix))
+
+    async def list_ledgers(self) -> list[Ledger]:
+        """See `Client.list_ledgers`."""
+        return await _run_operation(self._get_connection().list_ledgers())
+
+    async def get_outcome(self, group: int, idempotency_key: str | bytes) -> RequestOutcome | None:
+        """See `Client.get_outcome`."""
+        return await _run_operation(self._get_connection().get_outcome(group, idempotency_key))
 
     async def get_hold(self, group: int, hold_id: str | bytes) -> Hold | None:
         """See `Client.get_hold`."""

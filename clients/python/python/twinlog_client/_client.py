@@ -9,6 +9,7 @@ from ._native import (
     GetReply,
     HistoryReply,
     Hold,
+    Ledger,
     ListCursorsReply,
     NewRecord,
     Operation,
@@ -16,6 +17,7 @@ from ._native import (
     Record,
     ReplyStream,
     Request,
+    RequestOutcome,
     ScanReply,
     Snapshot,
     Transfer,
@@ -127,6 +129,22 @@ class Client(BaseClient):
     def delete_cursor(self, name: str, group: int, **options: Unpack[CursorOptions]) -> bool:
         """Deletes the cursor `name` of `group`, and returns whether it existed."""
         return self._execute_request(Request.create_cursor_deletion(name, group, **options))
+
+    def declare_ledger(self, prefix: str | bytes) -> None:
+        """Lets only transfers within `prefix` change its keys. With TLS, this needs the role `operator`."""
+        _run_operation(self._get_connection().declare_ledger(prefix))
+
+    def remove_ledger(self, prefix: str | bytes) -> None:
+        """Makes the accounts with `prefix` ordinary keys again. With TLS, this needs the role `operator`."""
+        _run_operation(self._get_connection().remove_ledger(prefix))
+
+    def list_ledgers(self) -> list[Ledger]:
+        """Returns the ledgers that any group has declared."""
+        return _run_operation(self._get_connection().list_ledgers())
+
+    def get_outcome(self, group: int, idempotency_key: str | bytes) -> RequestOutcome | None:
+        """Returns the result of `idempotency_key`, or None if it is unused so far or has expired."""
+        return _run_operation(self._get_connection().get_outcome(group, idempotency_key))
 
     def get_hold(self, group: int, hold_id: str | bytes) -> Hold | None:
         """Returns the hold `hold_id` of `group` if it is open."""

@@ -21,6 +21,7 @@ from ._options import (
 _Reply = TypeVar("_Reply")
 _Future: TypeAlias = asyncio.Future[_Reply] | ResultSlot[_Reply]
 _Headers = Sequence[tuple[str, str | bytes]]
+_AccountState = Literal["OPEN", "NO_DEBITS", "FROZEN", "CLOSED"]
 
 @final
 class NewRecord:
@@ -36,6 +37,13 @@ class NewRecord:
         key: str | bytes, delta: int, *, minimum: int | None = None, headers: _Headers = ()
     ) -> NewRecord:
         """Adds `delta` to the balance of `key`. A result below `minimum` refuses the whole append."""
+    @staticmethod
+    def open_account(key: str | bytes, *, minimum: int | None = 0, headers: _Headers = ()) -> NewRecord:
+        """Creates an account in a ledger. No debit may leave less than `minimum`, and `None` allows any balance."""
+    @staticmethod
+    def set_account_state(key: str | bytes, state: _AccountState, *, headers: _Headers = ()) -> NewRecord: ...
+    @staticmethod
+    def set_account_minimum(key: str | bytes, minimum: int | None, *, headers: _Headers = ()) -> NewRecord: ...
 
 @final
 class Condition:
@@ -75,10 +83,13 @@ class Transfer:
 
     @staticmethod
     def from_account(key: str | bytes, credits: Sequence[Credit] = (), *, minimum: int | None = 0) -> Transfer:
-        """Debits `key`. A resulting balance below `minimum` refuses the transfer."""
+        """Debits `key`, down to `minimum`. If the account has its own, 0 selects that, and no value lowers it."""
     @staticmethod
-    def from_hold(hold_id: str | bytes, credits: Sequence[Credit] = ()) -> Transfer:
-        """Closes a hold, pays `credits` from it, and returns the rest to its payer. The call needs `group`."""
+    def from_hold(hold_id: str | bytes, credits: Sequence[Credit] = (), *, top_up: bool = False) -> Transfer:
+        """Closes a hold, pays `credits` from it, and returns the rest to its payer. The call needs `group`.
+
+        With `top_up`, what exceeds the hold comes from its payer.
+        """
     def with_hold(self, hold_id: str | bytes, amount: int, timeout: float) -> Transfer:
         """Returns a copy that also reserves `amount` in the payer's group, for `timeout` seconds."""
 
@@ -92,6 +103,57 @@ class Hold:
     deadline_ms: Final[int]
     """Unix time, or 0 for a rejected credit."""
     headers: Final[list[tuple[str, bytes]]]
+    debit: Final[Debit | None]
+    """The payment of a rejected credit."""
+
+@final
+class Ledger:
+    """A declared prefix, and the groups that do not enforce it because its declaration or removal is unfinished."""
+
+    prefix: Final[bytes]
+    missing_groups: Final[list[int]]
+
+@final
+class Account:
+    """The rules of an account, and the sum of its holds."""
+
+    state: Final[_AccountState]
+    minimum: Final[int | None]
+    """None if the account is from before its ledger and has none of its own yet."""
+    held: Final[int]
+
+@final
+class Debit:
+    """The payment that a credit comes from."""
+
+    payer: Final[bytes | None]
+    """None if the caller may not read it."""
+    reference: Final[bytes]
+    """The idempotency key of the transfer."""
+    timestamp: Final[int]
+
+@final
+class Payment:
+    """The event of one transfer."""
+
+    reference: Final[bytes]
+    payer: Final[bytes | None]
+    amount: Final[int]
+    """The sum of all credits."""
+    credits: Final[list[Credit]]
+    """Those that the caller may read."""
+    hold_id: Final[bytes | None]
+    new_hold_id: Final[bytes | None]
+    new_hold_amount: Final[int]
+    decline: Final[str | None]
+    """The error code, unless the transfer was applied."""
+
+@final
+class RequestOutcome:
+    """The result of an idempotency key. Exactly one field is set."""
+
+    first_offset: Final[int | None]
+    decline: Final[str | None]
 
 @final
 class Record:
@@ -115,6 +177,11 @@ class Record:
     source_group: Final[int | None]
     """For a credit, the group of its debit."""
     sequence: Final[int]
+    account: Final[Account]
+    debit: Final[Debit | None]
+    """Set for a credit, except in `get`."""
+    payment: Final[Payment | None]
+    """Set for one record of each transfer, in `read`, `subscribe` and `consume`."""
     system_kind: Final[Literal["hold", "closed_hold", "expired_hold", "outbox", "internal"] | None]
     """Set for a record that transfers log for themselves, which has no key."""
     hold: Final[Hold | None]
@@ -338,6 +405,10 @@ class Connection:
     def create_page_stream(self, request: Request[_Reply]) -> ReplyStream[_Reply]: ...
     def create_consumer(self, **options: Unpack[ConsumeOptions]) -> ReplyStream[ReadReply]: ...
     def commit_positions(self, name: str, positions: Sequence[Position]) -> Operation[None]: ...
+    def declare_ledger(self, prefix: str | bytes) -> Operation[None]: ...
+    def remove_ledger(self, prefix: str | bytes) -> Operation[None]: ...
+    def list_ledgers(self) -> Operation[list[Ledger]]: ...
+    def get_outcome(self, group: int, idempotency_key: str | bytes) -> Operation[RequestOutcome | None]: ...
     def get_hold(self, group: int, hold_id: str | bytes) -> Operation[Hold | None]: ...
     def list_holds(self, group: int, id_prefix: str | bytes) -> Operation[list[Hold]]: ...
     def list_pending_credits(self, group: int) -> Operation[list[Record]]: ...

@@ -55,6 +55,17 @@ pub(super) struct ColumnReader<T: DataType> {
     repetition_levels: IntoIter<i16>,
 }
 
+/// An optional column that an older file lacks.
+impl<T: DataType> Default for ColumnReader<T> {
+    fn default() -> Self {
+        Self {
+            values: IntoIter::default(),
+            definition_levels: IntoIter::default(),
+            repetition_levels: IntoIter::default(),
+        }
+    }
+}
+
 impl<T: DataType> ColumnReader<T> {
     pub fn read_column(row_group: &dyn RowGroupReader, column_index: usize) -> Result<Self> {
         let mut reader = T::get_column_reader(row_group.get_column_reader(column_index)?)

@@ -7,21 +7,25 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, Int32Type, Int64Type};
 use parquet::file::{reader::RowGroupReader, writer::SerializedRowGroupWriter};
+use prost::Message;
 use twinlog_core::{LogIndex, put_prefixed_bytes};
+use twinlog_proto::v1::Payment;
 use twinlog_state_machine::{
-    Command, CommandEncoder, CommandHeader, CreditOrigin, LoggedChange, RecordRef, RequestId, RequestResult,
-    SystemRecord,
+    Command, CommandEncoder, CommandHeader, CreditOrigin, DebitRef, Extension, LoggedChange, RecordRef, RequestId,
+    RequestResult, ResultKind, SystemRecord,
 };
 
 use super::column::{ColumnBuilder, ColumnReader};
 use crate::item::{GroupItems, Item, Payload};
 
 const COMMAND_CHECKSUM_BYTES: usize = 4;
+/// The columns before `extension`.
+const MIN_COLUMN_COUNT: usize = 29;
 const STATE_KIND: &str = "state";
 /// The row belongs to no item.
 const RECOVERY_KIND: &str = "recovery";
 
-/// The columns from `balance` on are derived from the others.
+/// The columns from `balance` on, except `extension`, are derived from the others. Files of release 0.6 end before `extension`.
 pub(super) const SCHEMA: &str = "message twinlog {
     required int32 group_id;
     required int32 series;
@@ -53,6 +57,11 @@ pub(super) const SCHEMA: &str = "message twinlog {
     optional binary account;
     optional int64 amount;
     optional int32 destination_group;
+    optional binary extension;
+    optional binary payer;
+    optional binary reference;
+    optional binary account_state (STRING);
+    optional int64 account_minimum;
 }";
 
 macro_rules! define_columns {
@@ -77,9 +86,9 @@ macro_rules! define_columns {
 
         impl RowReader {
             fn read_columns(row_group: &dyn RowGroupReader) -> Result<Self> {
+                ensure!(row_group.num_columns() >= MIN_COLUMN_COUNT, "the schema has too few columns");
                 let mut indexes = 0..row_group.num_columns();
-                let mut take_index = || indexes.next().context("the schema has too few columns");
-                Ok(Self { $($name: ColumnReader::read_column(row_group, take_index()?)?,)* })
+                Ok(Self { $($name: indexes.next().map(|index| ColumnReader::read_column(row_group, index)).transpose()?.unwrap_or_default(),)* })
             }
         }
     };
@@ -115,6 +124,11 @@ define_columns! {
     account: ByteArrayType,
     amount: Int64Type,
     destination_group: Int32Type,
+    extension: ByteArrayType,
+    payer: ByteArrayType,
+    reference: ByteArrayType,
+    account_state: ByteArrayType,
+    account_minimum: Int64Type,
 }
 
 /// What the rows of one item share.
@@ -167,7 +181,9 @@ impl RowGroupBuilder {
         let mut fields = ItemFields { group, series, generation, item, payload, header, error_code: None, internal };
         let kind = match command {
             None => STATE_KIND,
-            Some(Command::Append { header, records }) => {
+            Some(append @ Command::Append { header, records }) => {
+                fields.error_code =
+                    (header.result_kind == ResultKind::Decline).then(|| find_error_code(&append)).flatten();
                 let header = replace_fields(header, 0, &[], &[]);
                 let rest = self.encoder.encode_sparse_append(header, records.get_offsets(), std::iter::empty());
                 fields.internal =
@@ -225,7 +241,7 @@ impl RowGroupBuilder {
         self.timestamp.push_optional(fields.header.map(|header| header.timestamp_ms.cast_signed()));
         let writer = fields.header.map(|header| header.writer).filter(|writer| !writer.is_empty());
         self.writer.push_optional(writer.map(|writer| fields.share_bytes(writer)));
-        let idempotency_key = fields.header.and_then(CommandHeader::get_idempotency_key);
+        let idempotency_key = fields.header.and_then(CommandHeader::get_reference);
         self.idempotency_key.push_optional(idempotency_key.map(|key| fields.share_bytes(key)));
         self.error_code.push_optional(fields.error_code.map(share_text));
         self.internal.push_optional(fields.internal.take().map(Into::into));
@@ -244,11 +260,26 @@ impl RowGroupBuilder {
             Some(Ok(SystemRecord::ClosedHold { id, hold, has_expired })) => {
                 (if has_expired { "expired_hold" } else { "closed_hold" }, Some(id), Some(hold.credit), None)
             }
+            Some(Ok(SystemRecord::Decline { .. })) => ("decline", None, None, None),
             _ => ("system", None, None, None),
         };
+        let Extension { account, debit } = Extension::parse(record.extension).unwrap_or_default();
+        let debit = DebitRef::parse(credit.map_or(debit, |credit| credit.debit));
+        let decline = match parsed {
+            Some(Ok(SystemRecord::Decline { payment })) => Payment::decode(fields.payload.slice_ref(payment)).ok(),
+            _ => None,
+        };
+        self.extension.push_optional((!record.extension.is_empty()).then(|| fields.share_bytes(record.extension)));
+        let declined_payer = decline.as_ref().map(|payment| payment.payer.clone().into());
+        self.payer.push_optional(debit.map(|debit| fields.share_bytes(debit.payer)).or(declined_payer));
+        self.reference.push_optional(debit.map(|debit| fields.share_bytes(debit.reference)));
+        self.account_state
+            .push_optional((account != Default::default()).then(|| share_text(account.state.get_short_name())));
+        self.account_minimum.push_optional(account.minimum);
         self.hold_id.push_optional(hold_id.map(|id| fields.share_bytes(id)));
         self.account.push_optional(credit.map(|credit| fields.share_bytes(credit.key)));
-        self.amount.push_optional(credit.map(|credit| credit.amount));
+        self.amount
+            .push_optional(credit.map(|credit| credit.amount).or(decline.map(|payment| payment.amount.cast_signed())));
         self.destination_group.push_optional(destination_group.map(u32::cast_signed));
         record.is_system.then_some(kind)
     }
@@ -268,7 +299,8 @@ struct Row {
     key: Option<ByteArray>,
     value: Option<ByteArray>,
     headers: Vec<u8>,
-    /// Without the three fields above.
+    extension: Option<ByteArray>,
+    /// Without the four fields above.
     record: RecordRef<'static>,
 }
 
@@ -310,6 +342,7 @@ impl RowReader {
             key: self.key.take_optional().or(system_key),
             value: self.value.take_optional().or(system_value),
             headers,
+            extension: self.extension.take_optional(),
         })
     }
 }
@@ -342,7 +375,10 @@ fn decode_payload(rows: &[Row], encoder: &mut CommandEncoder) -> Result<Payload>
     let header = replace_fields(header, first_row.timestamp_ms, writer, get_bytes(&first_row.idempotency_key));
     let records = rows.iter().filter_map(|row| {
         let (key, value) = (get_bytes(&row.key), get_bytes(&row.value));
-        Some((row.offset?, RecordRef { key, value, headers: &row.headers, ..row.record }))
+        Some((
+            row.offset?,
+            RecordRef { key, value, headers: &row.headers, extension: get_bytes(&row.extension), ..row.record },
+        ))
     });
     let mut next_offset = offsets.start;
     for (offset, record) in records.clone() {

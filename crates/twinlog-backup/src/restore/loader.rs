@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
+use twinlog_core::StoredVersion;
 use twinlog_proto::v1::{RestorePhase, RestoreReply, RestoreRequest, RestoreSource};
 use twinlog_state_machine::{CommandEncoder, RestoreStream, RestoreStreamError};
 
@@ -36,12 +37,13 @@ pub(super) async fn load_groups(
     target.progress.set_stage(RestoreStage::Loading, 0, byte_count);
     // This includes the file that is being sent.
     let read_ahead_count = (CONCURRENT_FILE_COUNT / partitions.len().max(1)).max(2);
+    let format_version = target.client.get_metadata().get_format_version()?.into();
     let mut tasks = JoinSet::<Result<()>>::new();
     for plan in partitions {
         if tasks.len() == CONCURRENT_PARTITION_COUNT {
             tasks.join_next().await.transpose()?.transpose()?;
         }
-        let streams = create_streams(&plan, begin_replies);
+        let streams = create_streams(&plan, begin_replies, format_version);
         let loader = PartitionLoader { backup: backup.clone(), target: target.clone(), source, plan, read_ahead_count };
         tasks.spawn(loader.load_files(streams));
     }
@@ -51,11 +53,15 @@ pub(super) async fn load_groups(
     Ok(())
 }
 
-fn create_streams(plan: &PartitionPlan, begin_replies: &[RestoreReply]) -> BTreeMap<u32, RestoreStream> {
+fn create_streams(
+    plan: &PartitionPlan,
+    begin_replies: &[RestoreReply],
+    format_version: StoredVersion,
+) -> BTreeMap<u32, RestoreStream> {
     let batch_bytes = (PARTITION_BUFFER_BYTES / plan.groups.len()).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
     let streams = plan.groups.iter().map(|(&group, plan)| {
         let position = begin_replies[group as usize].state.and_then(|state| state.position).unwrap_or_default();
-        (group, plan.create_stream(batch_bytes, position.command_count))
+        (group, plan.create_stream(batch_bytes, position.command_count).with_format_version(format_version))
     });
     streams.collect()
 }

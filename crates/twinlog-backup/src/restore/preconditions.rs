@@ -57,6 +57,11 @@ pub(super) fn check_lost_keys<'a>(groups: impl IntoIterator<Item = (&'a u32, &'a
 
 /// Fails if the cluster would route keys differently, or delete restored records or idempotency keys early.
 pub(super) fn check_settings(metadata: &ClusterMetadata, backed_up: &ClusterMetadata) -> Result<()> {
+    let (version, expected_version) = (metadata.format_version, backed_up.format_version);
+    ensure!(
+        version >= expected_version,
+        "the cluster has format version {version}, but the backup has {expected_version}. Run `twinlog cluster finalize-upgrade`"
+    );
     ensure!(metadata.hash_ranges == backed_up.hash_ranges, "the cluster maps keys to other groups than the backup");
     let options = list_missing_retention_options(metadata.get_retention(), backed_up.get_retention()).join(" ");
     ensure!(

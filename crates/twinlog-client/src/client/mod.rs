@@ -2,6 +2,7 @@
 
 mod consumer;
 mod group_changes;
+mod ledgers;
 mod snapshot;
 mod subscription;
 mod transfers;
@@ -15,6 +16,7 @@ use tokio::sync::oneshot;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
 pub use self::consumer::{Consumer, CursorCommitter};
+pub use self::ledgers::Ledger;
 pub use self::snapshot::{GroupSnapshot, RecordFilter, Snapshot, TrialBalance};
 pub use self::subscription::Subscription;
 use crate::dispatcher::Submission;

@@ -146,6 +146,10 @@ impl Log for MockNode {
         Err(Status::unimplemented("the client must use Batch"))
     }
 
+    async fn ledgers(&self, _: tonic::Request<LedgersRequest>) -> CallOutcome<LedgersReply> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
     async fn seal(&self, _: tonic::Request<SealRequest>) -> CallOutcome<SealReply> {
         Err(Status::unimplemented("the client must use Batch"))
     }

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use futures::{StreamExt, TryStreamExt, stream};
 use twinlog_proto::v1::{self as api, system_record::Row};
 
-use super::reader::{ChannelRow, Debit, GroupReader, Position, RowKind, copy_credit};
+use super::reader::{ChannelRow, Debit, GroupReader, Position, RowKind, copy_credit, copy_debit};
 use super::{ChannelId, GroupCaller};
 
 /// The number of logs that are read at a time. This bounds the memory of pages.
@@ -262,9 +262,11 @@ impl ChannelWindow {
     /// Notes the next earlier record that applies, rejects or reverses a credit.
     fn add_outcome(&mut self, group: u32, record: &api::Record) {
         let api::Record { sequence, offset, .. } = *record;
-        let (key, amount, headers, hold_id) = match (record.get_system_row(), record.delta) {
-            (Some(Row::Hold(hold)), _) => (&hold.key, hold.amount, &hold.headers, hold.id.to_vec()),
-            (None, Some(delta @ 0..)) => (&record.key, delta.cast_unsigned(), &record.headers, Vec::new()),
+        let (key, amount, headers, debit, hold_id) = match (record.get_system_row(), record.delta) {
+            (Some(Row::Hold(hold)), _) => (&hold.key, hold.amount, &hold.headers, &hold.debit, hold.id.to_vec()),
+            (None, Some(delta @ 0..)) => {
+                (&record.key, delta.cast_unsigned(), &record.headers, &record.debit, Vec::new())
+            }
             _ => {
                 self.unmatched_reversals.insert((sequence, offset));
                 return;
@@ -276,8 +278,13 @@ impl ChannelWindow {
         }
         let credit =
             api::Credit { group: Some(group), headers: headers.clone(), ..api::Credit::new(key.clone(), amount) };
-        let reversal =
-            api::CreditReversal { sequence, offset, credit: Some(copy_credit(&credit)), hold_id: hold_id.into() };
+        let reversal = api::CreditReversal {
+            sequence,
+            offset,
+            credit: Some(copy_credit(&credit)),
+            hold_id: hold_id.into(),
+            debit: debit.as_deref().map(copy_debit),
+        };
         self.outcomes.push(Outcome {
             reversal,
             timestamp_ms: record.timestamp,

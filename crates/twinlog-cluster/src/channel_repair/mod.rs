@@ -5,6 +5,7 @@
 //! number of repairs may run, fail or repeat. `docs/internals/transfers.md` has the rules.
 
 mod comparison;
+mod declarations;
 mod difference;
 mod log_windows;
 mod reader;
@@ -48,6 +49,8 @@ pub struct RepairPlan {
     pub compared_channel_count: u64,
     /// In ascending order of source and destination.
     pub channels: Vec<ChannelRepair>,
+    /// Each group that has lost the declaration of a ledger, with its prefix.
+    pub lost_declarations: Vec<(u32, bytes::Bytes)>,
     /// Their channels are not compared.
     pub unavailable_groups: Vec<u32>,
     /// Each with its generation.
@@ -95,6 +98,7 @@ pub async fn plan_repair(
     Ok(RepairPlan {
         compared_channel_count: comparison.channel_count,
         channels,
+        lost_declarations: declarations::list_lost_declarations(groups),
         unavailable_groups: (0..group_count).filter(|group| !groups.contains_key(group)).collect(),
         unchecked_groups: unchecked_groups.map(|(group, view)| (*group, view.generation)).collect(),
         logical_time: comparison.logical_time,
@@ -148,7 +152,7 @@ async fn check_channel_unchanged(
     Ok(())
 }
 
-/// Corrects the channels of `plan`, the incomplete ones only with `accepts_incomplete`. Then marks each recovered group
+/// Repeats the lost declarations, and corrects the channels of `plan`, the incomplete ones only with `accepts_incomplete`. Then marks each recovered group
 /// whose channels all agree as checked. Passes each replay that has become an in-doubt hold to `report_in_doubt`.
 pub async fn execute_repair(
     caller: &impl GroupCaller,
@@ -156,6 +160,7 @@ pub async fn execute_repair(
     accepts_incomplete: bool,
     report_in_doubt: impl Fn(&ChannelRepair, &Debit),
 ) -> Result<(), api::Error> {
+    declarations::repeat_declarations(caller, &plan.lost_declarations).await?;
     let (channels, skipped_channels): (Vec<_>, Vec<_>) =
         plan.channels.iter().partition(|channel| channel.is_complete || accepts_incomplete);
     let corrections = stream::iter(channels).map(|channel| correct_channel(caller, plan, channel, &report_in_doubt));
@@ -257,7 +262,7 @@ mod tests {
                 CallResult::Get(api::GetReply { header, results, ..Default::default() })
             }
             Request::Read(_) => {
-                let outbox = api::OutboxCredit { sequence: 0, generation: 1, term: 1, credit };
+                let outbox = api::OutboxCredit { sequence: 0, generation: 1, term: 1, credit, debit: None };
                 let records = vec![create_record(api::system_record::Row::Outbox(outbox))];
                 CallResult::Read(api::ReadReply { header, records, ..Default::default() })
             }

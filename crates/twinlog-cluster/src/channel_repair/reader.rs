@@ -29,7 +29,8 @@ impl Debit {
     }
 
     pub(super) fn new(outbox: &api::OutboxCredit, timestamp_ms: u64, logical_time: u64) -> Self {
-        let outbox = api::OutboxCredit { credit: outbox.credit.as_ref().map(copy_credit), ..*outbox };
+        let (credit, debit) = (outbox.credit.as_ref().map(copy_credit), outbox.debit.as_deref().map(copy_debit));
+        let outbox = api::OutboxCredit { credit, debit, ..*outbox };
         Self { outbox, timestamp_ms, logical_time }
     }
 
@@ -51,6 +52,11 @@ pub(super) fn copy_credit(credit: &api::Credit) -> api::Credit {
         headers: credit.headers.iter().map(copy_header).collect(),
         ..*credit
     }
+}
+
+/// The same for a debit.
+pub(super) fn copy_debit(debit: &api::Debit) -> Box<api::Debit> {
+    Box::new(api::Debit { payer: debit.payer.to_vec().into(), reference: debit.reference.to_vec().into(), ..*debit })
 }
 
 /// Names one credit of a channel, and with it all earlier ones. The default precedes the first credit.
@@ -103,6 +109,7 @@ pub(super) struct GroupView {
     pub generation: u64,
     pub recovery: Option<api::RecoveryMark>,
     pub has_transfers: bool,
+    pub ledger_prefixes: Vec<bytes::Bytes>,
     pub logical_time: u64,
     /// By sequence.
     pub pending_debits: BTreeMap<u64, Debit>,
@@ -195,6 +202,7 @@ impl<'a, C: GroupCaller> GroupReader<'a, C> {
                     generation: page.header.unwrap_or_default().generation,
                     recovery: page.recovery,
                     has_transfers: page.has_transfers,
+                    ledger_prefixes: page.ledger_prefixes.iter().map(|prefix| prefix.to_vec().into()).collect(),
                     stopped_destinations: page
                         .stopped_channels
                         .iter()

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use twinlog_net::ConnectionInfo;
 use twinlog_proto::v1::AccessOperation::{self, Read};
 use twinlog_proto::v1::{
-    ClusterMetadata, Cursor, Error, ErrorCode, FailedBalance, NodeStatus, Record, call_reply::Result as CallResult,
-    system_record::Row,
+    ClusterMetadata, Cursor, Debit, Error, ErrorCode, FailedBalance, NodeStatus, Record,
+    call_reply::Result as CallResult, system_record::Row,
 };
 
 use super::pages::PageFilter;
@@ -82,6 +82,7 @@ pub(crate) fn filter_status(connection: &ConnectionInfo, metadata: &ClusterMetad
 impl Restriction<'_> {
     /// Fails if a grant of the request has been withdrawn since its start, or if it names a hold of another key.
     fn filter_read_result(self, result: &mut CallResult) -> Result<(), Error> {
+        self.hide_counterparties(result);
         match result {
             CallResult::Get(reply) => {
                 return reply
@@ -124,6 +125,7 @@ impl Restriction<'_> {
             | CallResult::Trim(_)
             | CallResult::GetLeader(_)
             | CallResult::Seal(_)
+            | CallResult::Ledgers(_)
             | CallResult::Deliver(_)
             | CallResult::Reconcile(_)
             | CallResult::Restore(_)
@@ -131,6 +133,49 @@ impl Restriction<'_> {
             | CallResult::DeleteCursor(_) => {}
         }
         Ok(())
+    }
+
+    /// Removes the unreadable payers from the credits of `result`, and the unreadable payees from its payments.
+    fn hide_counterparties(self, result: &mut CallResult) {
+        let filter_record = |record: &mut Record| {
+            let row_debit = match record.system.as_mut().and_then(|system| system.row.as_mut()) {
+                Some(Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold)) => hold.debit.as_mut(),
+                Some(Row::Outbox(outbox)) => outbox.debit.as_mut(),
+                Some(Row::DebitCopy(copy)) => copy.outbox.as_mut().and_then(|outbox| outbox.debit.as_mut()),
+                Some(Row::Received(_) | Row::Settled(_)) | None => None,
+            };
+            record.debit.iter_mut().chain(row_debit).for_each(|debit| self.hide_payer(debit));
+            record.payment.iter_mut().for_each(|payment| payment.credits.retain(|credit| self.may_read(&credit.key)));
+        };
+        match result {
+            CallResult::Get(reply) => {
+                reply.results.iter_mut().flat_map(|result| &mut result.record).for_each(filter_record)
+            }
+            CallResult::Read(reply) => reply.records.iter_mut().for_each(filter_record),
+            CallResult::Fetch(reply) => {
+                reply.pages.iter_mut().flat_map(|page| &mut page.records).for_each(filter_record)
+            }
+            CallResult::Scan(reply) => reply.records.iter_mut().for_each(filter_record),
+            CallResult::ListCredits(reply) => reply.records.iter_mut().for_each(filter_record),
+            CallResult::History(reply) => {
+                for change in &mut reply.changes {
+                    change.record.iter_mut().for_each(filter_record);
+                    let holds = [&mut change.new_hold, &mut change.closed_hold, &mut change.expired_hold];
+                    holds
+                        .into_iter()
+                        .flatten()
+                        .flat_map(|hold| &mut hold.debit)
+                        .for_each(|debit| self.hide_payer(debit));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn hide_payer(self, debit: &mut Debit) {
+        if !self.may_read(&debit.payer) {
+            debit.payer.clear();
+        }
     }
 
     /// Keeps the offsets consecutive, so that a reader can still detect a gap.
@@ -170,7 +215,8 @@ impl Restriction<'_> {
 /// Returns the key whose readers may read `record`, or `None` if it has only offsets.
 fn get_owner_key(record: &Record) -> Option<&[u8]> {
     let Some(system) = &record.system else { return Some(&record.key) };
-    match system.row.as_ref()? {
+    let Some(row) = &system.row else { return record.payment.as_ref().map(|decline| &decline.payer[..]) };
+    match row {
         Row::Hold(hold) | Row::ClosedHold(hold) | Row::ExpiredHold(hold) => Some(&hold.key),
         Row::Outbox(outbox) => Some(get_credited_key(outbox)),
         Row::DebitCopy(copy) => Some(copy.outbox.as_ref().map_or(&[], get_credited_key)),

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use twinlog_net::{ConnectionInfo, Permission};
 use twinlog_proto::limits::{MAX_APPEND_RECORDS, REMAINDER_CURSOR_NAME};
-use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Id, Read, TransferIn, TransferOut, Write};
+use twinlog_proto::v1::AccessOperation::{Credit, Cursor, Debit, Id, Manage, Read, TransferIn, TransferOut, Write};
 use twinlog_proto::v1::{
-    AppendRequest, ClusterMetadata, Error, ErrorCode, ScanScope, Transfer, call::Request, transfer::Funding,
+    AppendRequest, ClusterMetadata, Error, ErrorCode, GetRequest, ScanScope, Transfer, call::Request,
+    ledgers_request::Change, transfer::Funding,
 };
 use twinlog_shard::AdminRequest;
 
@@ -75,7 +76,9 @@ fn get_permission(request: &Request) -> Permission {
         // This cursor keeps the alert of an incomplete repair on.
         Request::CommitCursor(commit) if commit.name == REMAINDER_CURSOR_NAME => Permission::Trim,
         Request::DeleteCursor(deletion) if deletion.name == REMAINDER_CURSOR_NAME => Permission::Trim,
-        Request::Get(_)
+        Request::Ledgers(ledgers) if ledgers.change.is_some() => Permission::Trim,
+        Request::Ledgers(_)
+        | Request::Get(_)
         | Request::Read(_)
         | Request::Fetch(_)
         | Request::Scan(_)
@@ -106,9 +109,14 @@ impl Restriction<'_> {
         }
         let result = match request {
             Request::Append(append) => return self.check_append(append),
-            Request::Get(get) => (get.keys.iter().enumerate())
-                .try_for_each(|(index, key)| self.require_grant(Read, key, format_args!("keys[{index}]")))
-                .and_then(|()| self.require_any_grant(Read)),
+            Request::Get(get) => self.check_get(get),
+            Request::Ledgers(ledgers) => {
+                (ledgers.change.iter()).try_for_each(|(Change::Add(prefix) | Change::Remove(prefix))| {
+                    [Write, Manage]
+                        .into_iter()
+                        .try_for_each(|operation| self.require_grant(operation, prefix, "this ledger"))
+                })
+            }
             Request::Scan(scan) if scan.scope() != ScanScope::Holds => {
                 self.require_grant(Read, &scan.prefix, "all keys with this prefix")
             }
@@ -134,6 +142,19 @@ impl Restriction<'_> {
         Ok(ReplyFilter { page_filter, ..ReplyFilter::default() })
     }
 
+    fn check_get(self, get: &GetRequest) -> Result<(), Error> {
+        for (operation, keys, field) in [(Read, &get.keys, "keys"), (Id, &get.idempotency_keys, "idempotency_keys")] {
+            (keys.iter().enumerate())
+                .try_for_each(|(index, key)| self.require_grant(operation, key, format_args!("{field}[{index}]")))?;
+        }
+        // A name that may send a request learns its outcome from a repeat too.
+        if get.count_keys() > 0 && get.count_keys() == get.idempotency_keys.len() {
+            Ok(())
+        } else {
+            self.require_any_grant(Read)
+        }
+    }
+
     fn check_append(self, append: &mut AppendRequest) -> Result<ReplyFilter, Error> {
         let mut filter = ReplyFilter { hides_other_requests: !self.may_read(b""), ..ReplyFilter::default() };
         let (mut minimum_count, mut has_hidden_minimum) = (0, false);
@@ -142,9 +163,17 @@ impl Restriction<'_> {
             let operation = match record.add.filter(|_| !record.expires) {
                 Some(change) if change.delta < 0 => Debit,
                 Some(_) => Credit,
+                None if record.account.is_some() => Manage,
                 None => Write,
             };
             self.require_grant(operation, &record.key, format_args!("records[{index}]"))?;
+            if let Some(change) = record.account.as_ref().filter(|_| !self.may_read(&record.key)) {
+                filter.hides_balances = true;
+                // As for a payer, such a minimum would only test the balance.
+                if change.minimum.is_some_and(|minimum| minimum > 0) {
+                    self.require_grant(Read, &record.key, format_args!("the minimum of records[{index}]"))?;
+                }
+            }
             if record.add.is_some_and(|change| change.minimum.is_some()) {
                 minimum_count += 1;
                 filter.hidden_overdraft_index.get_or_insert(index as u32);

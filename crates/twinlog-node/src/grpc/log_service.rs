@@ -78,6 +78,7 @@ pub(super) fn accept_log_request(
         "ListCredits" => spawn_unary::<api::ListCreditsRequest, api::ListCreditsReply>,
         "Reconcile" => spawn_unary::<api::ReconcileRequest, api::ReconcileReply>,
         "Seal" => spawn_unary::<api::SealRequest, api::SealReply>,
+        "Ledgers" => spawn_unary::<api::LedgersRequest, api::LedgersReply>,
         "Trim" => spawn_unary::<api::TrimRequest, api::TrimReply>,
         "CommitCursor" => spawn_unary::<api::CommitCursorRequest, api::CommitCursorReply>,
         "ListCursors" => spawn_unary::<api::ListCursorsRequest, api::ListCursorsReply>,

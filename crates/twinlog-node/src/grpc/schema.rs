@@ -39,6 +39,7 @@ implement_has_schema!(Call, AppendRequest, GetRequest, ReadRequest, ScanRequest,
 implement_has_schema!(ConsumeRequest, CommitCursorRequest, ListCursorsRequest, DeleteCursorRequest);
 implement_has_schema!(
     SealRequest,
+    LedgersRequest,
     ListCreditsRequest,
     ReconcileRequest,
     SubscribeRequest,

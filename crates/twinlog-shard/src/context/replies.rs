@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode};
-use twinlog_state_machine::RowKey;
+use twinlog_state_machine::{IndexValue, RowKey};
 use twinlog_storage::{RecordPage, StorageError};
 
 use super::ShardContext;
@@ -77,13 +77,19 @@ impl ShardContext {
         result: KeyLookupResult,
     ) {
         let log = self.storage.get_log(group_id).ok_or(StorageError::UnknownGroup(group_id));
-        let (end_offset, values) = match log.and_then(|log| Ok((log.get_state().get_next_offset(), result?))) {
+        let (end_offset, mut values) = match log.and_then(|log| Ok((log.get_state().get_next_offset(), result?))) {
             Ok(result) => result,
             Err(error) => return self.refuse_call(call.caller, convert_storage_error(error).with_header(header)),
         };
         let system_keys = RowKey::list_for_get(&call.request);
         let system_keys = system_keys.iter().map(|key| Bytes::copy_from_slice(key.get_record_key()));
-        let reply = api::GetReply { header: Some(header), results: Vec::new(), end_offset };
+        let bindings = values.drain(values.len() - call.request.idempotency_keys.len()..);
+        let outcomes = bindings.map(|value| match value {
+            Some(IndexValue::Result(binding)) => binding.result.to_request_outcome(),
+            _ => api::RequestOutcome::default(),
+        });
+        let reply =
+            api::GetReply { header: Some(header), results: Vec::new(), end_offset, outcomes: outcomes.collect() };
         let values = call.request.keys.into_iter().chain(system_keys).zip(values);
         if values.size_hint().0 <= MAX_BUILT_GET_KEYS {
             self.send_reply(call.caller, build_get_reply(reply, values));

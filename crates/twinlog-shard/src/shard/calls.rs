@@ -1,6 +1,7 @@
 //! Validates each call, finds its group, charges it to the node's memory limit, and enforces its deadline.
 
 use twinlog_consensus::{BlockedReason, GroupId};
+use twinlog_core::ClusterVersion;
 use twinlog_proto::limits::MAX_CALL_TIMEOUT_MS;
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
@@ -67,6 +68,11 @@ impl Shard {
             return self.feeds.handle_fetch(context, caller, fetch);
         }
         let group_id = GroupId(request.validate_and_resolve_group(&context.metadata)?);
+        if context.get_format_version() < ClusterVersion::V7
+            && let Some(feature) = request.find_version_7_feature()
+        {
+            return Err(api::Error::upgrade_not_finalized(feature, ClusterVersion::V7));
+        }
         let group = self.groups.get_mut(group_id).ok_or_else(|| context.create_no_replica_error(group_id))?;
         caller.is_redirectable = !request.get_no_forward();
         group.check_stalled_call_limit(context, caller)?;

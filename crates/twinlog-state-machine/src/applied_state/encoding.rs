@@ -6,7 +6,7 @@ use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_
 
 use super::{AppliedState, LedgerState, Restore, TrimPoint};
 use crate::recovery_mark::{put_recovery_mark, read_recovery_mark};
-use crate::{Cursors, Fingerprint, Producer, ProducerId, RequestResult, TimeMarks};
+use crate::{Cursors, Fingerprint, Ledgers, Producer, ProducerId, RequestResult, TimeMarks};
 
 /// Precedes the version number. Version 1 has neither, and starts with a varint, which is never a padded zero.
 const VERSION_MARKER: [u8; 2] = [0x80, 0];
@@ -48,6 +48,9 @@ impl AppliedState {
         }
         if self.format_version >= StoredVersion::V6 {
             self.time_marks.encode_steps(&mut output);
+        }
+        if self.format_version >= StoredVersion::V7 {
+            self.ledgers.encode(&mut output);
         }
         if self.cursors.iterate_cursors().next().is_some() {
             output.put_slice(&CURSORS_MARKER);
@@ -98,6 +101,9 @@ impl AppliedState {
         }
         if state.format_version >= StoredVersion::V6 {
             state.time_marks.decode_steps(&mut decoder)?;
+        }
+        if state.format_version >= StoredVersion::V7 {
+            state.ledgers = Ledgers::decode(&mut decoder)?;
         }
         if state.format_version >= StoredVersion::V5
             && let Some(remaining) = decoder.remaining.strip_prefix(&CURSORS_MARKER)
@@ -161,6 +167,7 @@ fn read_scalar_fields(decoder: &mut Decoder<'_>) -> Result<AppliedState, DecodeE
             2 => StoredVersion::V2,
             5 => StoredVersion::V5,
             6 => StoredVersion::V6,
+            7 => StoredVersion::V7,
             _ => return Err(DecodeError("the format version of a group's state is not supported")),
         };
         state.trim_point.idempotency_start_index = LogIndex(decoder.read_varint()?);

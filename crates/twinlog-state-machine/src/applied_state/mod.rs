@@ -18,7 +18,7 @@ pub use self::ledger::{LedgerState, OutboxCredit};
 pub use self::overdue_holds::{HoldConflict, HoldLocation};
 use self::restore::Restore;
 pub(crate) use self::restore::advance_restore_position;
-use crate::{Command, CommandHeader, Cursors, Producer, ProducerId, RequestResult, TimeMarks, get_command};
+use crate::{Command, CommandHeader, Cursors, Ledgers, Producer, ProducerId, RequestResult, TimeMarks, get_command};
 
 /// How much of a group's history is gone. Neither field ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +42,7 @@ pub struct AppliedState {
     logical_time: u64,
     /// `None` until the group logs a system record.
     ledger: Option<Box<LedgerState>>,
+    ledgers: Ledgers,
     recovery_mark: Option<Box<RecoveryMark>>,
     /// The generation and the `first_lost_index` of each mark with one that a later generation has replaced.
     earlier_recoveries: Vec<(u64, u64)>,
@@ -68,6 +69,7 @@ impl Default for AppliedState {
             last_timestamp_ms: 0,
             logical_time: 0,
             ledger: None,
+            ledgers: Ledgers::default(),
             recovery_mark: None,
             earlier_recoveries: Vec::new(),
             min_generation_sum: 0,
@@ -131,6 +133,10 @@ impl AppliedState {
                 self.raise_format_version(StoredVersion::V6);
                 self.accepted_losses.retain(|offsets| *offsets != (*start_offset..*end_offset));
                 self.accepted_losses.extend(is_accepted.then_some(*start_offset..*end_offset));
+            }
+            Command::SetLedgers(ledgers) => {
+                self.raise_format_version(StoredVersion::V7);
+                self.ledgers = ledgers.decode();
             }
             Command::RestorePhase(state) => self.apply_restore_phase(*state),
             Command::RestoreBase { part, is_last } => self.apply_base_part(index, part, *is_last),
@@ -315,6 +321,11 @@ impl AppliedState {
         self.ledger.as_deref().unwrap_or(&EMPTY)
     }
 
+    /// Returns the declared ledgers.
+    pub fn get_ledgers(&self) -> &Ledgers {
+        &self.ledgers
+    }
+
     /// Returns the named cursors.
     pub fn get_cursors(&self) -> &Cursors {
         &self.cursors
@@ -353,6 +364,7 @@ impl AppliedState {
     #[inline]
     pub fn prefetch_producers(&self) {
         prefetch_value(&self.producers[..]);
+        self.ledgers.prefetch_prefixes();
         self.ledger.as_deref().inspect(|ledger| prefetch_value(*ledger));
     }
 

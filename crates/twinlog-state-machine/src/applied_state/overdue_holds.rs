@@ -183,8 +183,7 @@ mod tests {
         index.start_restore(END_OFFSET, OUTAGE_MS, vec![(7, 1)]);
         index.add_step(OUTAGE_MS as i64);
         for (offset, deadline_ms) in (0..).zip(deadlines_ms) {
-            let credit =
-                CreditRef { key: b"alice", amount: 1, requires_existing: true, balance_limit: 0, headers: &[] };
+            let credit = CreditRef { key: b"alice", amount: 1, requires_existing: true, ..CreditRef::default() };
             let hold = HoldRef { deadline_ms: deadline_ms + OUTAGE_MS, credit };
             index.replace_hold(offset, END_OFFSET + offset, deadline_ms.to_string().as_bytes(), hold);
         }
@@ -213,7 +212,7 @@ mod tests {
         let mut index = index_holds(std::iter::empty());
         index.start_restore(END_OFFSET, OUTAGE_MS + 5, Vec::new());
         index.add_step(5);
-        let credit = CreditRef { key: b"alice", amount: 1, requires_existing: true, balance_limit: 0, headers: &[] };
+        let credit = CreditRef { key: b"alice", amount: 1, requires_existing: true, ..CreditRef::default() };
         index.replace_hold(0, END_OFFSET, b"30", HoldRef { deadline_ms: 30 + OUTAGE_MS + 5, credit });
         assert_eq!(select_deadlines(&index, 1), Some(vec![30]));
     }

@@ -78,6 +78,13 @@ impl CommandEncoder {
         self.finish_command()
     }
 
+    /// Encodes a [`Command::SetLedgers`]. Needs version 7.
+    pub fn encode_ledgers(&mut self, ledgers: &Ledgers) -> Bytes {
+        start_command(&mut self.scratch, KIND_SET_LEDGERS);
+        ledgers.encode(&mut self.scratch);
+        self.finish_command()
+    }
+
     /// Encodes a [`Command::Seal`]. Needs version 5.
     pub fn encode_seal(&mut self, logical_time: u64) -> Bytes {
         start_command(&mut self.scratch, KIND_SEAL);
@@ -223,10 +230,11 @@ fn get_request_kind(header: &CommandHeader<'_>, refusal_flag: u8) -> u8 {
     let producer_flags = if header.is_producer_timed { REQUEST_HAS_TIMED_PRODUCER } else { REQUEST_HAS_PRODUCER };
     let flags = refusal_flag
         + u8::from(header.get_producer().is_some()) * producer_flags
-        + u8::from(header.get_idempotency_key().is_some()) * REQUEST_HAS_IDEMPOTENCY_KEY
+        + u8::from(header.get_reference().is_some()) * REQUEST_HAS_IDEMPOTENCY_KEY
         + u8::from(!header.writer.is_empty()) * REQUEST_HAS_WRITER
         + u8::from(header.logical_lead_ms > 0) * REQUEST_HAS_LOGICAL_LEAD
-        + u8::from(header.has_system_records) * REQUEST_HAS_SYSTEM_RECORDS;
+        + u8::from(header.has_system_records) * REQUEST_HAS_SYSTEM_RECORDS
+        + u8::from(has_result_kind(header)) * REQUEST_HAS_RESULT_KIND;
     match (header.format_version, flags) {
         (StoredVersion::V1, 0) => KIND_APPEND,
         (StoredVersion::V1, REQUEST_HAS_PRODUCER) => KIND_TAGGED_APPEND,
@@ -242,6 +250,13 @@ fn start_request(output: &mut Vec<u8>, header: CommandHeader<'_>, refusal_flag: 
     if header.logical_lead_ms > 0 {
         put_varint(output, header.logical_lead_ms);
     }
+    if has_result_kind(&header) {
+        output.put_u8(header.result_kind as u8);
+    }
+}
+
+fn has_result_kind(header: &CommandHeader<'_>) -> bool {
+    header.result_kind != ResultKind::Outcome && header.result.is_some()
 }
 
 #[inline]

@@ -16,7 +16,7 @@ pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
 pub use self::records::{CreditOrigin, LoggedChange, RecordRef, Records};
 pub(crate) use self::records::{iterate_headers, put_headers, read_group};
 use crate::cursors::read_cursor_name;
-use crate::{ClockReading, Cursor, Fingerprint, TimeMarkCommand};
+use crate::{ClockReading, Cursor, Fingerprint, Ledgers, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
 const KIND_APPEND: u8 = 1;
@@ -38,7 +38,9 @@ const KIND_RESTORE_BASE: u8 = 31;
 // The kinds of version 6.
 const KIND_GENERATION_FENCE: u8 = 12;
 const KIND_ACCEPT_LOSS: u8 = 21;
-/// An append or a refusal, whose low six bits are the flags below.
+// The kind of version 7.
+const KIND_SET_LEDGERS: u8 = 13;
+/// An append or a refusal, whose low seven bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
 const REQUEST_HAS_PRODUCER: u8 = 2;
@@ -50,7 +52,8 @@ const REQUEST_HAS_WRITER: u8 = 8;
 const REQUEST_HAS_LOGICAL_LEAD: u8 = 16;
 /// Version 5.
 const REQUEST_HAS_SYSTEM_RECORDS: u8 = 32;
-const LAST_REQUEST_KIND: u8 = KIND_REQUEST | 0x3f;
+/// Version 7. The header ends with a [`ResultKind`].
+const REQUEST_HAS_RESULT_KIND: u8 = 64;
 
 /// Identifies a producer by the hash of its `producer_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,6 +101,17 @@ pub struct ResultRef<'a> {
     pub outcome: &'a [u8],
 }
 
+/// What the result of an append means. All but the default need version 7.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ResultKind {
+    #[default]
+    Outcome = 0,
+    /// The outcome is the cause of a refusal, and the only record is a [`crate::SystemRecord::Decline`].
+    Decline = 1,
+    /// A restore has kept an expired idempotency key as the reference of the append. It answers no repeat.
+    ExpiredKey = 2,
+}
+
 /// The fields that appends and refusals share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommandHeader<'a> {
@@ -105,6 +119,8 @@ pub struct CommandHeader<'a> {
     /// Unix time on the leader.
     pub timestamp_ms: u64,
     pub result: Option<ResultRef<'a>>,
+    /// Without `result`, it has no meaning.
+    pub result_kind: ResultKind,
     /// The name in the client's certificate. Version 1 has none.
     pub writer: &'a [u8],
     /// Set if the producer's request has a `first_attempt_ms` of at most [`crate::MAX_ATTEMPT_LEAD_MS`] after
@@ -123,6 +139,7 @@ impl<'a> CommandHeader<'a> {
             format_version: format_version.into(),
             timestamp_ms,
             result: None,
+            result_kind: ResultKind::Outcome,
             writer: &[],
             is_producer_timed: false,
             logical_lead_ms: 0,
@@ -151,9 +168,15 @@ impl<'a> CommandHeader<'a> {
         }
     }
 
-    /// Returns the idempotency key of the request.
+    /// Returns the idempotency key that the command binds.
     #[inline]
     pub fn get_idempotency_key(&self) -> Option<&'a [u8]> {
+        self.get_reference().filter(|_| self.result_kind != ResultKind::ExpiredKey)
+    }
+
+    /// Returns the idempotency key of the request, even if it has expired before a restore.
+    #[inline]
+    pub fn get_reference(&self) -> Option<&'a [u8]> {
         match self.result?.request_id {
             RequestId::Producer(_) => None,
             RequestId::IdempotencyKey(key) => Some(key),
@@ -215,6 +238,8 @@ pub enum Command<'a> {
         /// False withdraws an earlier acceptance.
         is_accepted: bool,
     },
+    /// Replaces the declared ledgers.
+    SetLedgers(EncodedLedgers<'a>),
     /// Raises the logical time of the group.
     Seal {
         logical_time: u64,
@@ -242,7 +267,7 @@ impl<'a> Command<'a> {
         let mut decoder = Decoder::new(bytes);
         decoder.read_u32()?;
         let (format_version, flags) = match decoder.read_u8()? {
-            kind @ KIND_REQUEST..=LAST_REQUEST_KIND => (StoredVersion::V2, kind),
+            kind @ KIND_REQUEST.. => (StoredVersion::V2, kind),
             KIND_APPEND => (StoredVersion::V1, 0),
             KIND_TAGGED_APPEND => (StoredVersion::V1, REQUEST_HAS_PRODUCER),
             KIND_REFUSAL => (StoredVersion::V1, REQUEST_HAS_PRODUCER | REQUEST_IS_REFUSAL),
@@ -289,6 +314,7 @@ impl<'a> Command<'a> {
             }),
             KIND_RESTORE_PHASE => decode_restore_state(decoder.remaining).map(Self::RestorePhase),
             KIND_RESTORE_BASE => Ok(Self::RestoreBase { is_last: decoder.read_u8()? != 0, part: decoder.remaining }),
+            KIND_SET_LEDGERS => EncodedLedgers::parse(decoder.remaining).map(Self::SetLedgers),
             KIND_SEAL => Ok(Self::Seal { logical_time: decoder.read_varint()? }),
             _ => Err(DecodeError("the kind of a command is unknown")),
         }
@@ -335,6 +361,13 @@ fn read_header<'a>(
     if flags & REQUEST_HAS_LOGICAL_LEAD != 0 {
         header.logical_lead_ms = decoder.read_varint()?;
     }
+    if flags & REQUEST_HAS_RESULT_KIND != 0 {
+        header.result_kind = match decoder.read_u8()? {
+            1 => ResultKind::Decline,
+            2 => ResultKind::ExpiredKey,
+            _ => return Err(DecodeError("the kind of a result is unknown")),
+        };
+    }
     header.has_system_records = flags & REQUEST_HAS_SYSTEM_RECORDS != 0;
     Ok(header)
 }
@@ -342,6 +375,21 @@ fn read_header<'a>(
 #[cold]
 pub(crate) fn decode_restore_state(bytes: &[u8]) -> Result<RestoreState, DecodeError> {
     RestoreState::decode(bytes).map_err(|_| DecodeError("the state of a restore is malformed"))
+}
+
+/// The verified encoding of [`Ledgers`].
+#[derive(Clone, Copy, Debug)]
+pub struct EncodedLedgers<'a>(&'a [u8]);
+
+impl<'a> EncodedLedgers<'a> {
+    #[cold]
+    fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        Ledgers::decode(&mut Decoder::new(bytes)).map(|_| Self(bytes))
+    }
+
+    pub fn decode(self) -> Ledgers {
+        Ledgers::decode(&mut Decoder::new(self.0)).expect("the ledgers have been parsed")
+    }
 }
 
 /// The producers that one command expires.

@@ -18,7 +18,9 @@ const ATTRIBUTE_HAS_HEADERS: u8 = 4;
 // The flags of version 5.
 const ATTRIBUTE_IS_SYSTEM: u8 = 8;
 const ATTRIBUTE_HAS_ORIGIN: u8 = 16;
-const ALL_ATTRIBUTES: u8 = 2 * ATTRIBUTE_HAS_ORIGIN - 1;
+// The flag of version 7.
+const ATTRIBUTE_HAS_EXTENSION: u8 = 32;
+const ALL_ATTRIBUTES: u8 = 2 * ATTRIBUTE_HAS_EXTENSION - 1;
 
 /// How an `add` arrived at the balance that is its record's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +55,8 @@ pub struct RecordRef<'a> {
     pub is_system: bool,
     /// Set if `change` applies a credit. Needs version 5.
     pub origin: Option<CreditOrigin>,
+    /// The encoding of a [`crate::Extension`]. Needs version 7 unless it is empty.
+    pub extension: &'a [u8],
 }
 
 impl<'a> RecordRef<'a> {
@@ -83,7 +87,8 @@ impl<'a> RecordRef<'a> {
             + u8::from(self.change.is_some()) * ATTRIBUTE_HAS_CHANGE
             + u8::from(!self.headers.is_empty()) * ATTRIBUTE_HAS_HEADERS
             + u8::from(self.is_system) * ATTRIBUTE_IS_SYSTEM
-            + u8::from(self.origin.is_some()) * ATTRIBUTE_HAS_ORIGIN;
+            + u8::from(self.origin.is_some()) * ATTRIBUTE_HAS_ORIGIN
+            + u8::from(!self.extension.is_empty()) * ATTRIBUTE_HAS_EXTENSION;
         put_varint(output, (self.value.len() as u64) << 1 | u64::from(attributes != 0));
         if attributes == 0 {
             return;
@@ -99,6 +104,9 @@ impl<'a> RecordRef<'a> {
         if let Some(origin) = self.origin {
             put_varint(output, origin.source_group.into());
             put_varint(output, origin.sequence);
+        }
+        if !self.extension.is_empty() {
+            put_prefixed_bytes(output, self.extension);
         }
     }
 }
@@ -180,6 +188,9 @@ impl<'a> Records<'a> {
         if attributes & ATTRIBUTE_HAS_ORIGIN != 0 {
             let source_group = read_group(&mut self.decoder)?;
             record.origin = Some(CreditOrigin { source_group, sequence: self.decoder.read_varint()? });
+        }
+        if attributes & ATTRIBUTE_HAS_EXTENSION != 0 {
+            record.extension = self.decoder.read_prefixed_bytes()?;
         }
         Ok(())
     }

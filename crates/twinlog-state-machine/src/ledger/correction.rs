@@ -4,7 +4,7 @@ use twinlog_proto::limits::MAX_KEY_BYTES;
 use twinlog_proto::v1::{self as api, ErrorCode};
 
 use super::transaction::Transaction;
-use crate::{ChannelPosition, CreditOrigin, CreditRef, RecordRef, RowKey, SystemRecord};
+use crate::{ChannelPosition, CreditOrigin, CreditRef, DebitRef, RecordRef, RowKey, SystemRecord};
 
 /// Ends the key that takes a reversal instead of the credit's own key.
 const SUSPENSE_SUFFIX: &str = "/suspense";
@@ -90,11 +90,12 @@ impl<'a> Correction<'a> {
         };
         let bound = self.request.in_doubt.then(|| transaction.header.get_logical_time()).or(previous_bound);
         transaction.raise_logical_time(self.request.logical_time);
+        transaction.bypasses_rules = true;
         self.request.reversals.iter().try_for_each(|reversal| self.reverse_credit(transaction, reversal))?;
         let (mut logical_times, mut in_doubt_count) = (self.request.replay_logical_times.iter().copied(), 0);
-        for &api::OutboxCredit { sequence, generation, term, ref credit } in &self.request.replays {
+        for &api::OutboxCredit { sequence, generation, term, ref credit, ref debit } in &self.request.replays {
             let (position, mut body) = (ChannelPosition { sequence, generation, term }, Vec::new());
-            let credit = convert_credit(credit.as_ref(), &mut body);
+            let credit = convert_credit(credit.as_ref(), debit.as_deref(), &mut body);
             // The lost outcome may have been such a hold, and a trimmed record may have applied the credit before.
             let is_in_doubt = Some(logical_times.next().unwrap_or(0)) <= previous_bound;
             in_doubt_count += u32::from(is_in_doubt);
@@ -111,7 +112,7 @@ impl<'a> Correction<'a> {
         reversal: &api::CreditReversal,
     ) -> Result<(), api::Error> {
         let (rows, origin, mut body) = (transaction.rows, Some(self.create_origin(reversal.sequence)), Vec::new());
-        let credit = convert_credit(reversal.credit.as_ref(), &mut body);
+        let credit = convert_credit(reversal.credit.as_ref(), reversal.debit.as_deref(), &mut body);
         if let Some(row) = rows.find_hold(&reversal.hold_id).filter(|(offset, _)| *offset == reversal.offset) {
             transaction.delete_hold(&reversal.hold_id, row, origin);
             return Ok(());
@@ -119,7 +120,8 @@ impl<'a> Correction<'a> {
         let is_in_account = reversal.hold_id.is_empty() && transaction.has_key(credit.key);
         let mut subtract_amount = |key: &[u8]| {
             let record = RecordRef { key, headers: credit.headers, origin, ..RecordRef::default() };
-            transaction.change_balance(record, api::BalanceChange { delta: -credit.amount, minimum: None }).map(drop)
+            let change = api::BalanceChange { delta: -credit.amount, minimum: None };
+            transaction.change_limited_balance((record, credit.debit), change, credit.balance_limit).map(drop)
         };
         if is_in_account && subtract_amount(credit.key).is_ok() {
             return Ok(());
@@ -137,9 +139,14 @@ fn get_credit(credit: Option<&api::Credit>) -> &api::Credit {
     credit.expect("a valid correction has each credit")
 }
 
-fn convert_credit<'a>(credit: Option<&api::Credit>, body: &'a mut Vec<u8>) -> CreditRef<'a> {
-    CreditRef::encode_request(get_credit(credit), body);
-    CreditRef::parse(body).expect("a valid credit has a key")
+fn convert_credit<'a>(
+    credit: Option<&'a api::Credit>,
+    debit: Option<&api::Debit>,
+    body: &'a mut Vec<u8>,
+) -> CreditRef<'a> {
+    debit.inspect(|debit| DebitRef::from_api_debit(debit).encode(body));
+    let debit_bytes = body.len();
+    CreditRef::from_request(get_credit(credit), body, debit_bytes)
 }
 
 fn hash_request(request: &api::ChannelCorrection) -> u128 {

@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 
 use super::delivery::Rejection;
 use crate::conditions::KeyState;
-use crate::{ChannelPosition, HoldRef, IndexKey, IndexQuery, IndexValue, LeaderState, LogView, RowKey, SystemRecord};
+use crate::{
+    Account, ChannelPosition, HoldRef, IndexKey, IndexQuery, IndexValue, LeaderState, LogView, RowKey, SystemRecord,
+};
 
 impl RowKey {
     /// Returns the query for the row and its value.
@@ -42,6 +44,7 @@ enum RowValue {
         offset: u64,
         timestamp_ms: u64,
         value: Bytes,
+        account: Account,
         /// Set if the record has returned after an operator has accepted its loss.
         is_written_off: bool,
     },
@@ -73,6 +76,7 @@ impl Rows {
                     timestamp_ms: record.attributes.timestamp_ms,
                     is_written_off: leader.state.is_loss_accepted(&(record.offset..record.offset + 1)),
                     value: record.value,
+                    account: record.attributes.account,
                 }
             }
             Some(IndexValue::Lost) => RowValue::Unreadable,
@@ -118,7 +122,9 @@ impl Rows {
     pub(super) fn list_key_states(&self) -> SmallVec<[Option<KeyState>; 4]> {
         let convert_value = |value: &RowValue| match value {
             RowValue::Absent => None,
-            RowValue::Present { offset, value, .. } => Some(KeyState::new(*offset, value)),
+            &RowValue::Present { offset, ref value, account, .. } => {
+                Some(KeyState { account, ..KeyState::new(offset, value) })
+            }
             RowValue::Unreadable => Some(KeyState::new(0, &[])),
         };
         self.values.iter().map(convert_value).collect()

@@ -11,8 +11,17 @@ use crate::{
     HoldRef, IndexValue, LeaderState, LogView, Record, RowKey, SystemRecord, TimerRef,
 };
 
-const CREDIT: CreditRef =
-    CreditRef { key: b"k", amount: 30, requires_existing: true, balance_limit: 0, headers: b"\x01a\x01b" };
+const CREDIT: CreditRef = CreditRef {
+    key: b"k",
+    amount: 30,
+    requires_existing: true,
+    balance_limit: 0,
+    headers: b"\x01a\x01b",
+    is_in_ledger: false,
+    debit: b"",
+};
+/// The payer of holds.
+const PAYER: CreditRef = CreditRef { headers: b"", ..CREDIT };
 /// The last term of the destination that the source knows.
 const MAX_TERM: u64 = 5;
 const OUTBOX_RECORD: SystemRecord =
@@ -38,7 +47,18 @@ fn system_records_have_their_golden_bytes() {
         (ChannelPosition { sequence: 9, generation: 1, term: 2 }, HoldRef { deadline_ms: 5, credit: CREDIT });
     let timer = Some(TimerRef { due_ms: 5, hold_offset: 6, hold_id: b"h" });
     let origin = CreditOrigin { source_group: 7, sequence: 9 };
-    let cases: [(_, &[u8], &[u8]); 10] = [
+    let cases: [(_, &[u8], &[u8]); 12] = [
+        (SystemRecord::Decline { payment: b"p" }, b"\x07", b"p"),
+        (
+            SystemRecord::Outbox {
+                destination_group: 7,
+                generation: 1,
+                term: 2,
+                credit: CreditRef { balance_limit: 9, is_in_ledger: true, debit: b"d", ..CREDIT },
+            },
+            b"",
+            b"\x07\x01\x02\x3d\x00\x09\x00\x00\x01\x01d\x01k\x01a\x01b",
+        ),
         (OUTBOX_RECORD, b"", b"\x07\x01\x02\x3d\x01k\x01a\x01b"),
         (
             SystemRecord::Outbox {
@@ -103,7 +123,7 @@ fn state_keeps_its_outbox_timers_holds_and_logical_time() {
     });
     assert_eq!(command[4..], *b"\xb0\x64\x05\x00\x01\x00\x15\x08\x07\x01\x02\x3d\x01k\x01a\x01b");
     apply_transaction(&mut state, 4, |transaction| {
-        transaction.open_hold(b"k", &NewHold::new("h", 1, Duration::from_millis(50)));
+        transaction.open_hold(PAYER, &NewHold::new("h", 1, Duration::from_millis(50)));
         transaction
             .add_system_record(SystemRecord::Hold { id: b"r", hold: HoldRef { deadline_ms: 0, credit: CREDIT } });
     });
@@ -121,6 +141,7 @@ fn every_field_of_a_transfer_changes_the_fingerprint() {
     let requests = [
         create_transfer(&[credit()]),
         create_transfer(&[credit(), credit()]),
+        create_transfer(&[credit()]).with_top_up(),
         create_transfer(&[Credit::new("b", 2)]),
         create_transfer(&[Credit::new("c", 1)]),
         create_transfer(&[credit().with_group(0)]),
@@ -234,7 +255,7 @@ impl TestLog {
 fn hold_whose_timer_is_lost_expires_once_after_requests_have_found_it() {
     let (mut log, mut expiry) = (TestLog::default(), HoldExpiry::default());
     log.log_transaction(100, |transaction| {
-        transaction.open_hold(b"k", &NewHold::new("h", 1, Duration::from_millis(50)))
+        transaction.open_hold(PAYER, &NewHold::new("h", 1, Duration::from_millis(50)))
     });
     log.records.pop();
     log.expire_holds(&mut expiry, 200);
@@ -258,7 +279,7 @@ fn step_moves_the_deadlines_of_earlier_holds_which_no_history_shows_as_new() {
     log.open_account();
     let open_hold = |log: &mut TestLog, time_ms, id, timeout_ms| {
         let hold = NewHold::new(id, 4, Duration::from_millis(timeout_ms));
-        log.log_transaction(time_ms, |transaction| transaction.open_hold(b"k", &hold));
+        log.log_transaction(time_ms, |transaction| transaction.open_hold(PAYER, &hold));
     };
     open_hold(&mut log, 100, "short", 50);
     open_hold(&mut log, 100, "long", 500);
@@ -283,12 +304,37 @@ fn step_moves_the_deadlines_of_earlier_holds_which_no_history_shows_as_new() {
 }
 
 #[test]
+fn hold_with_a_distinct_timeout_takes_few_timers_and_expires_within_a_second() {
+    let (mut log, mut expiry) = (TestLog::default(), HoldExpiry::default());
+    for timeout_ms in (1..64).map(|index| 1000 + index) {
+        let hold = NewHold::new(timeout_ms.to_string(), 1, Duration::from_millis(timeout_ms));
+        log.log_transaction(100, |transaction| transaction.open_hold(PAYER, &hold));
+    }
+    let start_offset = log.records.len();
+    log.log_transaction(100, |transaction| {
+        transaction.open_hold(PAYER, &NewHold::new("h", 1, Duration::from_millis(2047)))
+    });
+    for time_ms in 100..100 + 2047 + 1000 {
+        log.expire_holds(&mut expiry, time_ms);
+    }
+    assert_eq!(log.state.get_ledger().get_open_hold_count(), 0);
+    let rows = log.records[start_offset..]
+        .iter()
+        .flat_map(|record| SystemRecord::parse(&record.key, &record.value, record.is_tombstone));
+    assert_eq!(
+        rows.filter(|row| matches!(row, SystemRecord::Timer { timer: Some(TimerRef { hold_id: b"h", .. }), .. }))
+            .count(),
+        1
+    );
+}
+
+#[test]
 fn hold_expires_into_its_account_after_the_repair_of_its_timer_record_or_balance() {
     for key in [RowKey::for_timer(50, 0), RowKey::for_hold(b"h"), RowKey::for_balance(b"k")] {
         let (mut log, mut expiry) = (TestLog { is_loss_repairable: true, ..TestLog::default() }, HoldExpiry::default());
         log.open_account();
         log.log_transaction(100, |transaction| {
-            transaction.open_hold(b"k", &NewHold::new("h", 4, Duration::from_millis(50)))
+            transaction.open_hold(PAYER, &NewHold::new("h", 4, Duration::from_millis(50)))
         });
         log.unreadable_keys.push(key.clone());
         log.expire_holds(&mut expiry, 200);
@@ -517,7 +563,7 @@ fn open_holds_from_rejected_credits(log: &mut TestLog, hold_count: u64, headers:
         let new_hold = NewHold::new(sequence.to_string(), 30, Duration::from_millis(50));
         let request = AppendRequest::new_void(0, format!("rejected/1/{sequence}")).with_hold(new_hold);
         let leadership = (twinlog_consensus::Generation(1), twinlog_consensus::Term(1));
-        let transfer = Transfer::new(0, leadership, request.transfer.as_ref().unwrap(), &Default::default());
+        let transfer = Transfer::new(0, leadership, (request.transfer.as_ref().unwrap(), b"key"), &Default::default());
         log.log_transaction(100, |transaction| assert!(transfer.evaluate(transaction, 0).is_ok()));
     }
 }

@@ -13,12 +13,16 @@ use crate::clock_reading::DeadlineShifts;
 use crate::conditions::{KeyState, apply_change};
 use crate::system_record::get_hold_id;
 use crate::{
-    AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, HoldRef, LoggedChange,
-    RecordRef, Refusal, RowKey, SystemRecord, TimerRef,
+    Account, AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, Extension, HoldRef,
+    LoggedChange, RecordRef, Refusal, RowKey, SystemRecord, TimerRef,
 };
 
 /// A timeout gets a queue of its own while a group has fewer queues. Others are divided into powers of two.
 const MAX_EXACT_QUEUE_COUNT: usize = 8;
+
+/// How long after its hold's deadline a timer may be due. The leader's next check follows within 250 ms, and the manual
+/// allows 1 s.
+const MAX_TIMER_EXCESS_MS: u64 = 512;
 
 /// What a [`Transaction`] has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +54,10 @@ pub struct Transaction<'a> {
     next_offset: u64,
     encoded_records: Vec<u8>,
     pub(super) counts: TransactionCounts,
+    /// Set for a repair, whose credits no rule of an account rejects (X27).
+    pub(super) bypasses_rules: bool,
+    /// A buffer for the value or the extension of one record.
+    scratch: Vec<u8>,
 }
 
 impl<'a> Transaction<'a> {
@@ -71,7 +79,14 @@ impl<'a> Transaction<'a> {
             next_offset: state.get_next_offset(),
             encoded_records: Vec::with_capacity(256),
             counts: TransactionCounts::default(),
+            bypasses_rules: false,
+            scratch: Vec::new(),
         }
+    }
+
+    /// Returns an empty transaction with `header` in place of this one.
+    pub(crate) fn restart(self, header: CommandHeader<'static>) -> Self {
+        Self::new(self.group, self.state, self.rows, header)
     }
 
     /// Makes holds expire by `hold_time_ms` instead of the timestamp.
@@ -143,7 +158,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn add_system_record_with(&mut self, record: SystemRecord<'_>, attributes: RecordRef<'_>) {
-        let (key, mut value) = (record.get_key(), Vec::with_capacity(64));
+        let (key, mut value) = (record.get_key(), self.take_scratch());
         record.encode_value(&mut value);
         let key = key.as_ref().map_or(&[][..], RowKey::get_record_key);
         self.header.has_system_records = true;
@@ -154,6 +169,14 @@ impl<'a> Transaction<'a> {
             is_system: true,
             ..attributes
         });
+        self.scratch = value;
+    }
+
+    fn take_scratch(&mut self) -> Vec<u8> {
+        let mut scratch = std::mem::take(&mut self.scratch);
+        scratch.clear();
+        scratch.reserve(128);
+        scratch
     }
 
     fn find_balance(&self, key: &[u8]) -> usize {
@@ -164,19 +187,32 @@ impl<'a> Transaction<'a> {
         self.key_states[self.find_balance(key)].is_some()
     }
 
+    /// Returns `None` if `key` is absent.
+    pub(super) fn get_account(&self, key: &[u8]) -> Option<Account> {
+        self.key_states[self.find_balance(key)].map(|state| state.account)
+    }
+
+    /// Changes what the next record of the account `key` shows as held.
+    pub(super) fn change_held_amount(&mut self, key: &[u8], delta: i64) {
+        let position = self.find_balance(key);
+        if let Some(KeyState { account, .. }) = &mut self.key_states[position] {
+            account.held = account.held.saturating_add_signed(delta);
+        }
+    }
+
     pub(super) fn get_balance(&self, key: &[u8]) -> Option<i64> {
         self.key_states[self.find_balance(key)].map_or(Some(0), |state| state.balance)
     }
 
     /// Logs `record` with the result of `change` as its value, and returns that.
     pub(super) fn change_balance(&mut self, record: RecordRef<'_>, change: api::BalanceChange) -> Result<i64, Refusal> {
-        self.change_limited_balance(record, change, 0)
+        self.change_limited_balance((record, &[]), change, 0)
     }
 
-    /// `balance_limit` is that of [`api::AppendRequest`].
+    /// The same for a record with the `debit` of its credit. `balance_limit` is that of [`api::AppendRequest`].
     pub(super) fn change_limited_balance(
         &mut self,
-        record: RecordRef<'_>,
+        (record, debit): (RecordRef<'_>, &[u8]),
         change: api::BalanceChange,
         balance_limit: u64,
     ) -> Result<i64, Refusal> {
@@ -184,9 +220,17 @@ impl<'a> Transaction<'a> {
         let update = apply_change(0, change, self.key_states[position], balance_limit)?;
         let mut buffer = itoa::Buffer::new();
         let value = buffer.format(update.balance).as_bytes();
-        self.key_states[position] = Some(KeyState::from_balance(self.next_offset, update.balance));
-        self.add_record(RecordRef { value, change: Some(update.change), ..record });
+        self.key_states[position] = Some(KeyState::from_update(self.next_offset, &update));
+        let mut extension = self.take_scratch();
+        Extension { account: update.account, debit: self.get_storable_debit(debit) }.encode(&mut extension);
+        self.add_record(RecordRef { value, change: Some(update.change), extension: &extension, ..record });
+        self.scratch = extension;
         Ok(update.balance)
+    }
+
+    /// The source of `debit` can have learned of version 7 before this group.
+    fn get_storable_debit<'b>(&self, debit: &'b [u8]) -> &'b [u8] {
+        if self.header.format_version >= StoredVersion::V7 { debit } else { &[] }
     }
 
     /// Adds `credit` to its key's balance, or else logs it as a hold without a deadline (X7). Returns whether it is
@@ -197,8 +241,20 @@ impl<'a> Transaction<'a> {
         origin: Option<CreditOrigin>,
         generation: u64,
     ) -> bool {
-        let is_closed = credit.requires_existing && !self.has_key(credit.key);
-        let record = RecordRef { key: credit.key, headers: credit.headers, origin, ..RecordRef::default() };
+        let is_blocked = !self.bypasses_rules && self.is_credit_blocked(&credit);
+        self.apply_unless_blocked(credit, origin, generation, is_blocked)
+    }
+
+    fn apply_unless_blocked(
+        &mut self,
+        credit: CreditRef<'_>,
+        origin: Option<CreditOrigin>,
+        generation: u64,
+        is_blocked: bool,
+    ) -> bool {
+        let is_closed = is_blocked || (credit.requires_existing && !self.has_key(credit.key));
+        let record =
+            (RecordRef { key: credit.key, headers: credit.headers, origin, ..RecordRef::default() }, credit.debit);
         let change = api::BalanceChange { delta: credit.amount, minimum: None };
         if !is_closed && self.change_limited_balance(record, change, credit.balance_limit).is_ok() {
             self.counts.applied_credits += u64::from(origin.is_some());
@@ -238,7 +294,8 @@ impl<'a> Transaction<'a> {
 
     fn add_credit_hold(&mut self, key: &RowKey, credit: CreditRef<'_>, origin: Option<CreditOrigin>) {
         let id = get_hold_id(key.get_record_key()).expect("the key is that of a hold");
-        let credit = CreditRef { balance_limit: 0, ..credit };
+        let credit =
+            CreditRef { balance_limit: 0, is_in_ledger: false, debit: self.get_storable_debit(credit.debit), ..credit };
         let record = SystemRecord::Hold { id, hold: HoldRef { deadline_ms: 0, credit } };
         self.add_system_record_with(record, RecordRef { origin, ..RecordRef::default() });
         self.counts.rejected_credits += 1;
@@ -249,21 +306,11 @@ impl<'a> Transaction<'a> {
         CreditOrigin { source_group: self.group, sequence: self.next_offset }
     }
 
-    /// Logs a hold for `key` that expires after `timeout_ms`, and its timer (X17).
-    pub(super) fn open_hold(&mut self, key: &[u8], hold: &api::NewHold) {
-        self.open_hold_with_headers(key, &[], hold);
-    }
-
-    /// The same for a hold that continues a rejected credit, whose encoded `headers` it keeps.
-    pub(super) fn open_hold_with_headers(
-        &mut self,
-        key: &[u8],
-        headers: &[u8],
-        api::NewHold { id, amount, timeout_ms }: &api::NewHold,
-    ) {
+    /// Logs a hold that expires after `timeout_ms`, and its timer (X17). It has the key of `source`, and its headers and
+    /// debit if it continues a rejected credit. `source.is_in_ledger` says whether the account counts it as held.
+    pub(super) fn open_hold(&mut self, source: CreditRef<'_>, api::NewHold { id, amount, timeout_ms }: &api::NewHold) {
         // The remainder must not reopen an account that has been closed meanwhile.
-        let credit =
-            CreditRef { key, amount: amount.cast_signed(), requires_existing: true, balance_limit: 0, headers };
+        let credit = CreditRef { amount: amount.cast_signed(), requires_existing: true, ..source };
         let hold = HoldRef { deadline_ms: self.hold_time_ms.saturating_add(*timeout_ms), credit };
         let hold_offset = self.next_offset;
         self.add_system_record(SystemRecord::Hold { id, hold });
@@ -295,9 +342,13 @@ impl<'a> Transaction<'a> {
         if hold.deadline_ms == row.1.deadline_ms { row } else { (self.replace_hold(id, row.0, hold), hold) }
     }
 
-    /// Logs a timer whose delay is the largest power of two up to `remaining_ms`.
+    /// Logs a timer whose delay is a power of two: the next above `remaining_ms` if that is close, or else the next below.
     pub(super) fn add_rounded_timer(&mut self, hold_id: &[u8], hold_offset: u64, remaining_ms: u64) {
-        self.add_timer(hold_id, hold_offset, 1 << remaining_ms.max(1).ilog2());
+        let shorter_ms = 1 << remaining_ms.max(1).ilog2();
+        // A group with few queues is here only after a step of its time.
+        let max_excess_ms = if self.timer_queues.len() < MAX_EXACT_QUEUE_COUNT { 0 } else { MAX_TIMER_EXCESS_MS };
+        let longer_ms = remaining_ms.checked_next_power_of_two().filter(|ms| ms - remaining_ms <= max_excess_ms);
+        self.add_timer(hold_id, hold_offset, longer_ms.unwrap_or(shorter_ms));
     }
 
     fn add_timer(&mut self, hold_id: &[u8], hold_offset: u64, delay_ms: u64) {
@@ -336,16 +387,29 @@ impl<'a> Transaction<'a> {
         self.closed_hold_offsets.push(hold_offset);
     }
 
+    /// Deletes a hold. The caller logs the next record of its account.
+    pub(super) fn end_hold(&mut self, id: &[u8], row @ (_, hold): (u64, HoldRef<'_>)) {
+        self.delete_hold(id, row, None);
+        if hold.credit.is_in_ledger {
+            self.change_held_amount(hold.credit.key, -hold.credit.amount);
+        }
+    }
+
     /// Deletes a hold, and returns all but `captured_amount` to its key (X18).
     pub(super) fn close_hold(&mut self, id: &[u8], row @ (_, hold): (u64, HoldRef<'_>), captured_amount: i64) {
-        self.delete_hold(id, row, None);
+        self.end_hold(id, row);
         if hold.deadline_ms > 0 && !self.has_key(hold.credit.key) {
             // Another tombstone puts the end of the hold into the history of a closed account, and does not reopen it.
             self.add_record(RecordRef { key: hold.credit.key, is_tombstone: true, ..RecordRef::default() });
         }
         if captured_amount < hold.credit.amount {
             let remainder = CreditRef { amount: hold.credit.amount - captured_amount, ..hold.credit };
-            self.apply_credit(remainder, None, self.generation);
+            // The amount of a hold with a deadline belongs to the account, whatever its state is (X27).
+            let is_blocked = hold.deadline_ms == 0 && {
+                let is_in_ledger = self.state.get_ledgers().contains_key(remainder.key);
+                self.is_credit_blocked(&CreditRef { is_in_ledger, ..remainder })
+            };
+            self.apply_unless_blocked(remainder, None, self.generation, is_blocked);
         } else if hold.deadline_ms > 0 && self.has_key(hold.credit.key) {
             // A change by 0 puts the capture into the payer's history. A value that is no balance stays as it is.
             let record = RecordRef { key: hold.credit.key, ..RecordRef::default() };

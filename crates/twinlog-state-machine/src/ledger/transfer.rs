@@ -8,7 +8,8 @@ use twinlog_proto::v1::{self as api, CreditState, transfer::Funding};
 use super::delivery::get_credit_state;
 use super::rows::Rows;
 use super::transaction::Transaction;
-use crate::{CreditOrigin, CreditRef, HoldConflict, LedgerState, RecordRef, Refusal, RowKey, SystemRecord};
+use crate::payment::encode_decline;
+use crate::{CreditOrigin, CreditRef, DebitRef, HoldConflict, LedgerState, RecordRef, Refusal, RowKey, SystemRecord};
 
 /// A validated transfer out of `group`.
 pub struct Transfer<'a> {
@@ -16,6 +17,8 @@ pub struct Transfer<'a> {
     generation: u64,
     term: u64,
     request: &'a api::Transfer,
+    /// The idempotency key.
+    reference: &'a [u8],
     /// The group of each credit.
     destination_groups: SmallVec<[u32; 8]>,
 }
@@ -47,12 +50,12 @@ impl<'a> Transfer<'a> {
     pub fn new(
         group: u32,
         (generation, term): (Generation, Term),
-        request: &'a api::Transfer,
+        (request, reference): (&'a api::Transfer, &'a [u8]),
         metadata: &api::ClusterMetadata,
     ) -> Self {
         let resolve_group = |credit: &api::Credit| credit.resolve_group(metadata).expect("a valid credit has a group");
         let destination_groups = request.credits.iter().map(resolve_group).collect();
-        Self { group, generation: generation.0, term: term.0, request, destination_groups }
+        Self { group, generation: generation.0, term: term.0, request, reference, destination_groups }
     }
 
     /// Iterates over the index and the group of each credit for another group.
@@ -67,9 +70,9 @@ impl<'a> Transfer<'a> {
             Some(Funding::HoldId(hold_id)) => {
                 visit(RowKey::for_hold(hold_id));
                 // The refund of a whole rejected credit must not read its key, which may be lost.
-                let hold = rows
-                    .find_hold(hold_id)
-                    .filter(|(_, hold)| hold.deadline_ms > 0 || hold.credit.amount > self.compute_debit());
+                let hold = rows.find_hold(hold_id).filter(|(_, hold)| {
+                    hold.deadline_ms > 0 || hold.credit.amount > self.compute_debit() || self.request.new_hold.is_some()
+                });
                 hold.into_iter().for_each(|(_, hold)| visit(RowKey::for_balance(hold.credit.key)));
             }
             None => {}
@@ -127,31 +130,48 @@ impl<'a> Transfer<'a> {
             return Err(Refusal::HoldExists);
         }
         let mut outcome = TransferOutcome::default();
-        match funding {
+        let (source, is_in_ledger) = match funding {
             Funding::Payer(payer) => {
-                outcome.payer_balance = Some(debit_payer(transaction, payer, debit, balance_limit)?);
-                if let Some(new_hold) = &self.request.new_hold {
-                    transaction.open_hold(&payer.key, new_hold);
-                }
+                let is_in_ledger = transaction.find_ledger(&payer.key, &self.request.credits)?.is_some();
+                let source = CreditRef { key: &payer.key, is_in_ledger, ..CreditRef::default() };
+                self.count_new_hold(transaction, source);
+                outcome.payer_balance = Some(debit_payer(transaction, (source, payer.minimum), debit, balance_limit)?);
+                (source, is_in_ledger)
             }
             Funding::HoldId(hold_id) => {
                 let row = rows.find_hold(hold_id).map(|row| transaction.log_shifted_deadline(hold_id, row));
                 let row = row.filter(|(_, hold)| !hold.has_expired(transaction.hold_time_ms));
                 let row @ (_, hold) = row.ok_or(Refusal::HoldNotOpen)?;
-                if debit > hold.credit.amount {
+                let is_in_ledger = transaction.find_ledger(hold.credit.key, &self.request.credits)?.is_some();
+                if is_in_ledger {
+                    transaction.check_hold_account(hold, self.request)?;
+                }
+                // A rejected credit logs no record of its account, which could show the new hold.
+                let source = CreditRef { is_in_ledger: is_in_ledger && hold.deadline_ms > 0, ..hold.credit };
+                self.count_new_hold(transaction, source);
+                if debit <= hold.credit.amount {
+                    transaction.close_hold(hold_id, row, debit);
+                } else if self.request.top_up && hold.deadline_ms > 0 {
+                    transaction.end_hold(hold_id, row);
+                    debit_payer(transaction, (source, 0), debit - hold.credit.amount, balance_limit)?;
+                } else {
                     return Err(Refusal::HoldExceeded);
                 }
-                transaction.close_hold(hold_id, row, debit);
-                if let Some(new_hold) = &self.request.new_hold {
-                    transaction.open_hold_with_headers(hold.credit.key, hold.credit.headers, new_hold);
-                }
+                (source, is_in_ledger)
             }
+        };
+        if let Some(new_hold) = &self.request.new_hold {
+            transaction.open_hold(source, new_hold);
         }
-        let mut body = Vec::with_capacity(64);
+        // It has the debit, and then the headers of one credit.
+        let mut buffer = Vec::with_capacity(128);
+        if transaction.header.format_version >= StoredVersion::V7 {
+            let timestamp_ms = transaction.header.timestamp_ms;
+            DebitRef { timestamp_ms, payer: source.key, reference: self.reference }.encode(&mut buffer);
+        }
+        let debit_bytes = buffer.len();
         for (credit, &destination_group) in self.request.credits.iter().zip(&self.destination_groups) {
-            body.clear();
-            CreditRef::encode_request(credit, &mut body);
-            let mut credit = CreditRef::parse(&body).expect("a valid credit has a key");
+            let mut credit = CreditRef { is_in_ledger, ..CreditRef::from_request(credit, &mut buffer, debit_bytes) };
             if destination_group == self.group || transaction.header.format_version >= StoredVersion::V6 {
                 credit.balance_limit = balance_limit;
             }
@@ -175,17 +195,46 @@ impl<'a> Transfer<'a> {
         Ok(outcome)
     }
 
+    /// Adds the new hold to what the account of `source` holds, if that is in a ledger.
+    fn count_new_hold(&self, transaction: &mut Transaction<'_>, source: CreditRef<'_>) {
+        if let Some(new_hold) = self.request.new_hold.as_ref().filter(|_| source.is_in_ledger) {
+            transaction.change_held_amount(source.key, new_hold.amount.cast_signed());
+        }
+    }
+
+    /// Adds the record that tells readers of the refusal with `code` to the empty `transaction` (X29).
+    pub(crate) fn log_decline(&self, transaction: &mut Transaction<'_>, code: api::ErrorCode) {
+        let payer = match &self.request.funding {
+            Some(Funding::Payer(payer)) => &payer.key,
+            Some(Funding::HoldId(id)) => transaction.rows.find_hold(id).map_or(&[][..], |(_, hold)| hold.credit.key),
+            None => &[],
+        };
+        let payment = encode_decline(self.request, &self.destination_groups, payer, code);
+        transaction.add_system_record(SystemRecord::Decline { payment: &payment });
+    }
+
     /// Evaluates the transfer, and returns the cause of its refusal if the expiry of holds can remove that.
-    pub(crate) fn find_hold_conflict(&self, mut transaction: Transaction<'_>) -> Option<HoldConflict<'a>> {
+    pub(crate) fn find_hold_conflict(&self, mut transaction: Transaction<'a>) -> Option<HoldConflict<'a>> {
         match (self.evaluate(&mut transaction, 0).err()?, &self.request.funding) {
             (Refusal::HoldExists, _) => {
                 let hold_id = &self.request.new_hold.as_ref()?.id;
                 self.may_end_hold(transaction.rows, hold_id).then_some(HoldConflict::HoldId(hold_id))
             }
-            (Refusal::PayerOverdraft { minimum }, Some(Funding::Payer(api::Payer { key, .. }))) => {
+            (refusal, Some(Funding::Payer(api::Payer { key, .. }))) => {
+                let minimum = refusal.get_payer_minimum()?;
                 Some(HoldConflict::from_overdraft(key, transaction.get_balance(key)?, -self.compute_debit(), minimum))
             }
-            _ => None,
+            (refusal, Some(Funding::HoldId(hold_id))) => {
+                let (minimum, CreditRef { key, amount, .. }) =
+                    (refusal.get_payer_minimum()?, transaction.rows.find_hold(hold_id)?.1.credit);
+                Some(HoldConflict::from_overdraft(
+                    key,
+                    transaction.get_balance(key)?,
+                    amount - self.compute_debit(),
+                    minimum,
+                ))
+            }
+            (_, None) => None,
         }
     }
 
@@ -223,18 +272,24 @@ impl<'a> Transfer<'a> {
     }
 }
 
+/// Debits the key of `source`, for which the caller has asked for `minimum`.
 fn debit_payer(
     transaction: &mut Transaction<'_>,
-    payer: &api::Payer,
+    (source, minimum): (CreditRef<'_>, i64),
     debit: i64,
     balance_limit: u64,
 ) -> Result<i64, Refusal> {
-    let change = api::BalanceChange { delta: -debit, minimum: Some(payer.minimum) };
-    let result = transaction.change_balance(RecordRef { key: &payer.key, ..RecordRef::default() }, change);
+    let account_minimum = if source.is_in_ledger { transaction.check_payer(source.key, minimum)? } else { None };
+    let change = api::BalanceChange { delta: -debit, minimum: account_minimum.or(Some(minimum)) };
+    let overdraft = match account_minimum {
+        Some(minimum) => Refusal::AccountOverdraft { minimum },
+        None => Refusal::PayerOverdraft { minimum },
+    };
+    let result = transaction.change_balance(RecordRef { key: source.key, ..RecordRef::default() }, change);
     result.map_err(|refusal| match refusal {
-        Refusal::Overdraft { minimum, .. } => Refusal::PayerOverdraft { minimum },
+        Refusal::Overdraft { .. } => overdraft,
         // The choice between the two would test a hidden balance.
-        Refusal::BalanceOverflow { .. } if balance_limit != 0 => Refusal::PayerOverdraft { minimum: payer.minimum },
+        Refusal::BalanceOverflow { .. } if balance_limit != 0 => overdraft,
         Refusal::BalanceOverflow { .. } => Refusal::PayerOverflow,
         _ => Refusal::PayerNotABalance,
     })

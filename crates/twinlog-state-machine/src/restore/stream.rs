@@ -7,7 +7,7 @@ use twinlog_core::{DecodeError, StoredVersion, put_prefixed_bytes};
 use twinlog_proto::v1::{RestorePosition, RestoreRequest, RestoreStep};
 
 use crate::applied_state::advance_restore_position;
-use crate::{AppliedState, Command, CommandEncoder, CommandHeader};
+use crate::{AppliedState, Command, CommandEncoder, CommandHeader, ResultKind};
 
 /// Why the entries of a backup are no log.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -37,6 +37,8 @@ pub struct RestoreStream {
     pending_base: Option<(u64, Vec<u8>)>,
     /// The idempotency keys of the entries below this index have expired in the snapshot.
     idempotency_start_index: u64,
+    /// Set if appends keep those keys as their references.
+    keeps_references: bool,
     /// That of the restored group after the commands so far.
     start_offset: u64,
     next_offset: u64,
@@ -62,6 +64,7 @@ impl RestoreStream {
             awaits_base_state: base_start_offset.is_some(),
             pending_base: None,
             idempotency_start_index: 0,
+            keeps_references: false,
             start_offset: 0,
             next_offset: 0,
             position: RestorePosition::default(),
@@ -75,6 +78,11 @@ impl RestoreStream {
     /// command itself cannot be restored, because its index belongs to the backed-up log.
     pub fn with_idempotency_start_index(self, index: u64) -> Self {
         Self { idempotency_start_index: index, ..self }
+    }
+
+    /// Makes the commands suit a cluster at `format_version`.
+    pub fn with_format_version(self, format_version: StoredVersion) -> Self {
+        Self { keeps_references: format_version >= StoredVersion::V7, ..self }
     }
 
     /// Adds the encoded [`AppliedState`] after the entry at `index`. Entries up to that one can still follow.
@@ -99,7 +107,8 @@ impl RestoreStream {
                 self.fill_gap(encoder, CommandHeader::new(header.format_version, header.timestamp_ms), offsets.start)?;
                 self.next_offset = offsets.end;
                 if has_expired_key {
-                    let header = CommandHeader { result: None, ..header };
+                    let result = header.result.filter(|_| self.keeps_references);
+                    let header = CommandHeader { result, result_kind: ResultKind::ExpiredKey, ..header };
                     self.push_command(&encoder.encode_sparse_append(header, offsets, records));
                 } else {
                     self.push_parsed_command(bytes, &command);
@@ -127,6 +136,7 @@ impl RestoreStream {
             | Command::ForgetProducers(_)
             | Command::TimeMark(_)
             | Command::RecoveryMark(_)
+            | Command::SetLedgers(_)
             // The backup may have those records. The leader closes the holds among them, and withdraws the acceptance.
             | Command::AcceptLoss { .. }
             | Command::RestoreBase { .. }

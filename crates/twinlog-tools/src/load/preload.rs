@@ -9,15 +9,17 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use twinlog_client::Client;
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{AppendRequest, ErrorCode, NewRecord};
 
 use super::{LoadContext, generator::OperationGenerator, run_on_own_thread};
 use crate::{
     load_processes::count_clients_per_process,
     payment::{OPENING_BALANCE, Payment, compute_delta},
-    records::{RecordFactory, RecordId, get_account_key, get_key_of_account},
+    records::{LEDGER_KEY_PREFIX, RecordFactory, RecordId, get_account_key, get_key_of_account},
 };
 
 const MAX_THREAD_COUNT: u32 = 8;
@@ -62,16 +64,34 @@ pub async fn preload_accounts(context: &Arc<LoadContext>) -> Result<Vec<Vec<(u32
     Ok(balances)
 }
 
-/// Gives every account of transfers its opening balance.
+/// Gives every account of transfers its opening balance. From format version 7 on, it then declares their ledger, and
+/// gives each account the minimum 0.
 pub async fn preload_ledger(context: &Arc<LoadContext>) -> Result<()> {
+    let (accounts, prefix) = (context.plan.get_accounts(), &LEDGER_KEY_PREFIX[..]);
+    let set_balance = move |key, account| NewRecord::put(key, accounts.get_opening_balance(account).to_string());
+    if !context.plan.metadata.allows_format_version(ClusterVersion::V7) {
+        return write_accounts(context, set_balance).await;
+    }
+    let client = context.create_client().with_timeout(CALL_TIMEOUT);
+    // That of an earlier run would refuse the opening balances.
+    client.remove_ledger(prefix).await.context("cannot remove the ledger of an earlier run")?;
+    write_accounts(context, set_balance).await?;
+    client.declare_ledger(prefix).await.context("cannot declare the ledger")?;
+    write_accounts(context, |key, _| NewRecord::set_account_minimum(key, 0)).await
+}
+
+/// Appends the record that `create_record` returns for the key and the index of each account of transfers.
+async fn write_accounts(
+    context: &Arc<LoadContext>,
+    create_record: impl Fn(Bytes, u32) -> NewRecord + Clone + Send + 'static,
+) -> Result<()> {
     let accounts = context.plan.get_accounts();
     let fund_accounts = async move |preloader: Preloader| {
         let find_group = |account| {
             accounts.find_fixed_group(account).unwrap_or_else(|| preloader.context.key_space.find_group(account))
         };
-        let create_record = |factory: &mut RecordFactory, account| {
-            NewRecord::put(factory.build_ledger_key(account), accounts.get_opening_balance(account).to_string())
-        };
+        let create_record =
+            |factory: &mut RecordFactory, account| create_record(factory.build_ledger_key(account), account);
         preloader.fund_accounts(accounts.get_count(), find_group, create_record).await
     };
     run_preloaders(context, fund_accounts).await

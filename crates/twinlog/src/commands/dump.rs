@@ -11,7 +11,8 @@ use twinlog_proto::v1::{Header, Record};
 use twinlog_state_machine::{Command, iterate_records};
 use twinlog_storage::{OfflineReader, RealFileSystem, compute_checksum};
 
-use super::data::transfer_format::convert_row_to_json;
+use super::data::payment_format::convert_account_to_json;
+use super::data::transfer_format::{convert_debit_to_json, convert_row_to_json};
 use crate::arguments::OutputArguments;
 use crate::output::{convert_stdout_error, open_buffered_stdout};
 
@@ -105,6 +106,7 @@ fn write_entry(output: &mut impl Write, entry: &Entry, arguments: &Arguments) ->
         Some(Command::RestorePhase(_)) => ("restore_phase", None),
         Some(Command::RestoreBase { .. }) => ("restore_base", None),
         Some(Command::Seal { .. }) => ("seal", None),
+        Some(Command::SetLedgers(_)) => ("set_ledgers", None),
     };
     let (index, term, subterm, checksum) =
         (entry.index.0, entry.epoch.term.0, entry.epoch.subterm.0, format!("{checksum:08x}"));
@@ -150,6 +152,10 @@ fn describe_record(record: Record) -> serde_json::Value {
         logical_time,
         source_group,
         sequence,
+        account,
+        debit,
+        // Only a read derives it.
+        payment: _,
         system: _,
         redacted: _,
     } = record;
@@ -171,6 +177,8 @@ fn describe_record(record: Record) -> serde_json::Value {
         "source_group": source_group,
         "sequence": source_group.map(|_| sequence),
         "system": system_row,
+        "account": account.as_deref().map(convert_account_to_json),
+        "debit": debit.as_deref().map(convert_debit_to_json),
     })
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use twinlog_backup::{GroupPlan, Item, add_items, is_backup_cursor};
 use twinlog_consensus::{Entry, EntryPayload, Epoch, LogIndex};
-use twinlog_proto::v1::{RestorePhase, RestoreRequest, RestoreState, RestoreStep};
+use twinlog_proto::v1::{Payment, RestorePhase, RestoreRequest, RestoreState, RestoreStep};
 use twinlog_state_machine::{
     AppliedState, Command, CommandEncoder, Cursor, KeyBinding, Record, RestoreAction, check_restored_command,
     decide_restore_step, get_command, iterate_records,
@@ -39,6 +39,7 @@ pub(crate) struct ReplayedGroup {
     last_index: LogIndex,
     state: AppliedState,
     records: BTreeMap<u64, Record>,
+    pub payments: BTreeMap<u64, Box<Payment>>,
     bindings: BTreeMap<Vec<u8>, KeyBinding>,
     /// The next offset before the entry of each binding.
     binding_offsets: BTreeMap<Vec<u8>, u64>,
@@ -96,6 +97,7 @@ impl ReplayedGroup {
         self.last_index = entry.index;
         self.state.apply_entry(entry);
         self.records.extend(iterate_records(entry, 0).map(|record| (record.offset, record)));
+        self.payments.extend(crate::checker::read_payment(entry));
         if let Some(command) = get_command(entry)
             && let Some(key) = command.get_header().and_then(|header| header.get_idempotency_key())
         {

@@ -217,7 +217,9 @@ impl Simulation {
 
     /// Requires that the open group returns the records of `expected`.
     fn check_restored_records(&mut self, group: u32, expected: &ReplayedGroup) -> Result<(), Violation> {
-        let expected_records = Vec::from_iter(expected.iterate_retained_records().cloned().map(Record::from));
+        let add_payment = |record: Record| Record { payment: expected.payments.get(&record.offset).cloned(), ..record };
+        let expected_records =
+            Vec::from_iter(expected.iterate_retained_records().cloned().map(Record::from).map(add_payment));
         let mut records: Vec<Record> = Vec::new();
         while let Some(next_record) = expected_records.get(records.len()) {
             let request =

@@ -27,6 +27,7 @@ impl Checker {
             Request::Restore(request) => Some(request.group),
             Request::GetLeader(query) => Some(query.group),
             Request::Seal(seal) => Some(seal.group),
+            Request::Ledgers(request) => Some(request.group),
             Request::ListCredits(list) => Some(list.group),
             Request::ReadEntries(list) => Some(list.group),
             Request::Reconcile(reconcile) => Some(reconcile.group),
@@ -75,6 +76,7 @@ impl Checker {
             | (Request::ListCredits(_), CallResult::ListCredits(_))
             | (Request::ReadEntries(_), CallResult::ReadEntries(_))
             | (Request::Seal(_), CallResult::Seal(_) | CallResult::Error(_))
+            | (Request::Ledgers(_), CallResult::Ledgers(_) | CallResult::Error(_))
             | (Request::Trim(_), CallResult::Trim(_) | CallResult::Error(_)) => Ok(()),
             (_, CallResult::Error(error)) if error.is_not_applied() => Ok(()),
             _ => Err(violation!(RequestOutcome, "no such result is possible for the request")),

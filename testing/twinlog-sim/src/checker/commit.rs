@@ -10,10 +10,11 @@ use smallvec::SmallVec;
 use twinlog_consensus::{Entry, EntryPayload, GroupId, LogIndex, NodeId, TailId, TailKey};
 use twinlog_proto::v1::Record;
 use twinlog_proto::v1::{AppendRequest, call::Request};
-use twinlog_state_machine::{Command, CommandHeader, ProducerId, iterate_records};
+use twinlog_state_machine::{Command, CommandHeader, ProducerId, ResultKind, iterate_records};
 use twinlog_storage::{GroupLog, Storage, WriteSequence};
 
-use super::transfer_model::get_open_hold;
+use super::accounts::read_payment;
+use super::transfer_model::{get_debit, get_open_hold, is_credit};
 use super::{Checker, EntryId, GroupModel, History, Operation, Proposal, read_operation_id};
 use crate::clock::convert_to_unix_ms;
 use crate::{
@@ -267,7 +268,8 @@ fn is_leaders_own_append(header: &CommandHeader) -> bool {
 /// Returns the request that `command` belongs to, if it is an append.
 fn find_operation<'a>(command: &Command, operations: &'a mut [Operation]) -> Option<&'a mut Operation> {
     let Command::Append { header, mut records } = *command else { return None };
-    let (_, first_record) = records.next().filter(|_| !is_leaders_own_append(&header))?;
+    let (_, first_record) =
+        records.next().filter(|(_, record)| !is_leaders_own_append(&header) && !record.is_system)?;
     operations.get_mut(read_operation_id(first_record.value)?)
 }
 
@@ -280,6 +282,13 @@ fn check_append(
 ) -> Result<(), Violation> {
     let Command::Append { header, .. } = *command else { return Ok(()) };
     if is_leaders_own_append(&header) {
+        return Ok(());
+    }
+    if header.result_kind == ResultKind::Decline {
+        // The reply to its request checks its cause and its event.
+        let (payment, record_count) = (read_payment(entry), iterate_records(entry, 0).count());
+        let is_decline = payment.is_some_and(|(_, payment)| payment.get_decline().is_some());
+        require!(is_decline && record_count == 1, RequestOutcome, "entry {} is not only a decline", entry.index);
         return Ok(());
     }
     let offset = history.get_end_offset();
@@ -324,13 +333,23 @@ fn check_append(
         let deadlines_ms = records.filter_map(|record| Some(get_open_hold(&record.into())?.deadline_ms));
         hold_time_ms = hold_time_ms.min(deadlines_ms.max().unwrap_or(0).saturating_sub(timeout_ms));
     }
-    let mut expected =
-        history.evaluate_with_transfer(request, history.get_state_before(offset), header.timestamp_ms, hold_time_ms);
+    let records: Vec<_> = iterate_records(entry, offset).map(Record::from).collect();
+    // `check_new_transfers` requires the debits.
+    let has_debits = records.iter().any(|record| is_credit(record) && get_debit(record).is_some());
+    let state = history.get_state_before(offset);
+    let payment = history.create_payment(request, state, Default::default());
+    let payment = History::find_payment_offset(request, &records).zip(payment);
+    require!(
+        read_payment(entry) == payment,
+        RequestOutcome,
+        "the append at offset {offset} must have the event {payment:?}"
+    );
+    let mut expected = history.evaluate_with_transfer(request, state, header.timestamp_ms, hold_time_ms, has_debits);
     for record in expected.iter_mut().flatten() {
         (record.timestamp, record.logical_time) = (header.timestamp_ms, header.get_logical_time());
     }
-    let is_equal = expected == Ok(iterate_records(entry, offset).map(Record::from).collect())
-        && header.get_idempotency_key().unwrap_or_default() == request.idempotency_key;
+    let is_equal =
+        expected == Ok(records) && header.get_idempotency_key().unwrap_or_default() == request.idempotency_key;
     require!(is_equal, RequestOutcome, "the append at offset {offset} differs from the expected {expected:?}");
     Ok(())
 }

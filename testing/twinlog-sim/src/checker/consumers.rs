@@ -15,8 +15,10 @@ impl Checker {
         let group = &self.groups[position.group as usize];
         let history = group.histories.get(&Generation(position.generation));
         let history = history.ok_or_else(|| violation!(Linearizability, "{position:?} has no committed generation"))?;
-        let is_committed =
-            history.records.get(..position.offset as usize).is_some_and(|log| log.ends_with(&page.records));
+        let is_committed = position
+            .offset
+            .checked_sub(page.records.len() as u64)
+            .is_some_and(|offset| history.has_records_at(offset, &page.records));
         require!(
             is_committed,
             Linearizability,

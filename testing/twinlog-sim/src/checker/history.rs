@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, LogSummary};
-use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Record, condition::Kind};
+use twinlog_proto::v1::{AppendRequest, Condition, Error, ErrorCode, Payment, Record, condition::Kind};
 use twinlog_state_machine::{
-    Command, CommandHeader, Fingerprint, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerTag, TimeMarkCommand, iterate_records,
+    Command, CommandHeader, Fingerprint, MAX_ATTEMPT_LEAD_MS, ProducerId, ProducerTag, RequestResult, TimeMarkCommand,
+    iterate_records,
 };
 
+use super::accounts::{Declaration, change_account, find_ledger, is_counted_hold, read_payment};
 use super::idempotency::KeyBindings;
 use super::transfer_model::{ExpectedRecords, LedgerIndex, SystemKey};
 use crate::{Violation, violation::require};
@@ -42,6 +44,9 @@ pub(crate) struct History {
     offsets_by_key: BTreeMap<Bytes, Vec<u64>>,
     pub idempotency_keys: KeyBindings,
     pub ledger: LedgerIndex,
+    pub declarations: Vec<Declaration>,
+    /// The events that readers get, by the offset of their record.
+    pub payments: BTreeMap<u64, Box<Payment>>,
     /// The state after each trim.
     trims: Vec<LogState>,
     /// The timestamp of the last request of format version 2.
@@ -61,6 +66,8 @@ pub(crate) struct History {
 pub(crate) struct LogState {
     pub start_offset: u64,
     pub end_offset: u64,
+    /// The number of changes of the ledgers.
+    pub ledger_version: usize,
 }
 
 /// The first condition or balance change of an append that fails.
@@ -69,6 +76,8 @@ pub(crate) enum Refusal {
     Condition(u32),
     Overdraft(u32),
     Hold(ErrorCode),
+    /// By a rule of a ledger, with the `failed_index`.
+    Rule(ErrorCode, u32),
 }
 
 impl Refusal {
@@ -77,6 +86,13 @@ impl Refusal {
             ErrorCode::ConditionFailed => Some(Self::Condition(error.failed_index)),
             ErrorCode::Overdraft => Some(Self::Overdraft(error.failed_index)),
             code @ (ErrorCode::HoldExists | ErrorCode::HoldNotOpen | ErrorCode::HoldExceeded) => Some(Self::Hold(code)),
+            code @ (ErrorCode::AccountBlocked
+            | ErrorCode::AccountNotFound
+            | ErrorCode::AccountExists
+            | ErrorCode::AccountNotEmpty) => Some(Self::Rule(code, error.failed_index)),
+            code @ ErrorCode::InvalidArgument if error.is_logged_in_generation() => {
+                Some(Self::Rule(code, error.failed_index))
+            }
             _ => None,
         }
     }
@@ -114,8 +130,11 @@ impl History {
     /// Iterates over the states in which the log has ended at `end_offset`, in order. Trims tell them apart.
     pub fn list_states(&self, end_offset: u64) -> impl Iterator<Item = LogState> {
         let (earlier, later) = self.trims.split_at(self.trims.partition_point(|trim| trim.end_offset < end_offset));
-        let first = LogState { start_offset: earlier.last().map_or(0, |trim| trim.start_offset), end_offset };
-        [first].into_iter().chain(later.iter().copied().take_while(move |trim| trim.end_offset == end_offset))
+        let ledger_version = self.get_ledger_version(end_offset);
+        let first =
+            LogState { start_offset: earlier.last().map_or(0, |trim| trim.start_offset), end_offset, ledger_version };
+        let later = later.iter().take_while(move |trim| trim.end_offset == end_offset);
+        [first].into_iter().chain(later.map(move |trim| LogState { ledger_version, ..*trim }))
     }
 
     /// Returns false if no trim has removed a record, or a record from before `logical_time` follows the last one.
@@ -172,6 +191,13 @@ impl History {
 
     /// Returns the records that `request` produces in `state`, without their timestamp.
     pub fn evaluate_append(&self, request: &AppendRequest, state: LogState) -> Result<Vec<Record>, Refusal> {
+        let prefixes = self.get_prefixes(state.ledger_version);
+        let mut records = request.records.iter();
+        if let Some(index) =
+            records.position(|record| find_ledger(prefixes, &record.key).is_some() != record.account.is_some())
+        {
+            return Err(Refusal::Rule(ErrorCode::InvalidArgument, index as u32));
+        }
         if let Some(index) = request.conditions.iter().position(|condition| !self.is_satisfied(condition, state)) {
             return Err(Refusal::Condition(index as u32));
         }
@@ -187,9 +213,12 @@ impl History {
                 last_in_append: index as usize + 1 == request.records.len(),
                 ..Default::default()
             };
-            if let Some(change) = new_record.add {
+            if let Some(change) = new_record.add.or(new_record.account.as_ref().map(|_| Default::default())) {
                 let latest = records.iter().rfind(|record| record.key == new_record.key);
                 let latest = latest.or_else(|| self.find_live_record(&new_record.key, state));
+                if let Some(change) = &new_record.account {
+                    record.account = change_account(latest, change).map_err(|code| Refusal::Rule(code, index))?;
+                }
                 let balance = latest.and_then(Record::parse_balance).unwrap_or(0) + change.delta;
                 if change.minimum.is_some_and(|minimum| balance < minimum) {
                     return Err(Refusal::Overdraft(index));
@@ -204,27 +233,42 @@ impl History {
     }
 
     /// Like [`Self::evaluate_append`], with the records of the request's transfer at `timestamp_ms`, whose group
-    /// time is `time_ms`.
+    /// time is `time_ms`. With `has_debits`, its credits name their payment, as from format version 7 on.
     pub fn evaluate_with_transfer(
         &self,
         request: &AppendRequest,
         state: LogState,
         timestamp_ms: u64,
         time_ms: u64,
+        has_debits: bool,
     ) -> Result<Vec<Record>, Refusal> {
         let (records, group) = (self.evaluate_append(request, state)?, request.group());
         let find_earlier_record = &|key: &[u8]| self.find_live_record(key, state).cloned();
         let leadership = self.entry_ids.last().map_or((0, 0), |id| (id.generation.0, id.epoch.term.0));
-        let mut expected =
-            ExpectedRecords { group, leadership, first_offset: state.end_offset, find_earlier_record, records };
+        let mut expected = ExpectedRecords {
+            group,
+            leadership,
+            first_offset: state.end_offset,
+            prefixes: self.get_prefixes(state.ledger_version),
+            find_earlier_record,
+            records,
+            held_change: None,
+        };
         let find_hold = |id: &Bytes| {
             let record = self.ledger.find_record(&self.records, &SystemKey::Hold(id.clone()), state.end_offset)?;
-            Some((record, self.ledger.compute_deadline_ms(record, timestamp_ms)))
+            Some((
+                record,
+                self.ledger.compute_deadline_ms(record, timestamp_ms),
+                self.ledger.counted_holds.contains(&record.offset),
+            ))
         };
-        expected.add_transfer(request, find_hold, time_ms).map_err(|code| match code {
-            ErrorCode::Overdraft => Refusal::Overdraft(0),
-            code => Refusal::Hold(code),
-        })?;
+        expected.add_transfer(request, find_hold, time_ms, has_debits.then_some(timestamp_ms)).map_err(
+            |(code, index)| match code {
+                ErrorCode::Overdraft => Refusal::Overdraft(index),
+                ErrorCode::HoldExists | ErrorCode::HoldNotOpen | ErrorCode::HoldExceeded => Refusal::Hold(code),
+                code => Refusal::Rule(code, index),
+            },
+        )?;
         let end_offset = state.end_offset + expected.records.len() as u64;
         expected.records.iter_mut().for_each(|record| record.last_in_append = record.offset + 1 == end_offset);
         Ok(expected.records)
@@ -244,7 +288,8 @@ impl History {
     /// Applies `command`, which is that of the committed `entry`.
     pub fn apply_command(&mut self, entry: &Entry, command: Command) -> Result<(), Violation> {
         let index = entry.index;
-        let state = LogState { start_offset: self.start_offset, end_offset: self.get_end_offset() };
+        let ledger_version = self.declarations.len();
+        let state = LogState { start_offset: self.start_offset, end_offset: self.get_end_offset(), ledger_version };
         match command {
             Command::Append { header, .. } => {
                 self.append_indexes.insert(state.end_offset, index);
@@ -254,13 +299,16 @@ impl History {
                     if !record.key.is_empty() && !record.attributes.is_system {
                         self.offsets_by_key.entry(record.key.clone()).or_default().push(offset);
                     }
+                    self.ledger.counted_holds.extend(is_counted_hold(&record).then_some(offset));
                     let api_record = record.clone().into();
                     self.ledger.add_record(&api_record);
                     self.records.push(api_record);
                 }
-                self.apply_header(index, &header, state)?;
+                self.payments.extend(read_payment(entry));
+                self.apply_header(index, &command, &header, state)?;
             }
-            Command::Refusal { header } => self.apply_header(index, &header, state)?,
+            Command::SetLedgers(ledgers) => self.record_declaration(index, &ledgers.decode())?,
+            Command::Refusal { header } => self.apply_header(index, &command, &header, state)?,
             Command::ExpireIdempotencyKeys { before_index } => {
                 self.idempotency_keys.expire_keys(before_index, self.start_offset)?;
             }
@@ -296,7 +344,7 @@ impl History {
                 let passed = cursors.find(|cursor| before_offset > cursor.offset.max(self.start_offset));
                 require!(passed.is_none(), Retention, "entry {index} trims to {before_offset}, beyond {passed:?}");
                 self.start_offset = self.start_offset.max(before_offset);
-                self.trims.push(LogState { start_offset: self.start_offset, end_offset });
+                self.trims.push(LogState { start_offset: self.start_offset, ..state });
             }
             Command::ExpireProducers(producer_ids) => self.expired_producers.extend(producer_ids),
         }
@@ -304,10 +352,18 @@ impl History {
     }
 
     /// Applies the header of the request that was logged in `state`, after its records.
-    fn apply_header(&mut self, index: LogIndex, header: &CommandHeader, state: LogState) -> Result<(), Violation> {
+    fn apply_header(
+        &mut self,
+        index: LogIndex,
+        command: &Command,
+        header: &CommandHeader,
+        state: LogState,
+    ) -> Result<(), Violation> {
         let previous_ms = std::mem::replace(&mut self.last_timestamp_ms, header.timestamp_ms);
         require!(previous_ms <= header.timestamp_ms, CommitOrder, "the timestamp of entry {index} decreases");
-        self.idempotency_keys.bind_key(index, header, state, self.get_end_offset() - state.end_offset)?;
+        let outcome =
+            RequestResult::from_command(index, command).map(|result| result.to_request_outcome()).unwrap_or_default();
+        self.idempotency_keys.bind_key(index, header, state, (self.get_end_offset() - state.end_offset, outcome))?;
         let Some(ProducerTag { producer_id, sequence, confirmed_sequence }) = header.get_producer() else {
             return Ok(());
         };

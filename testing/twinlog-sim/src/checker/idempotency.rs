@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use twinlog_consensus::LogIndex;
-use twinlog_proto::v1::{AppendRequest, ErrorCode, call_reply::Result as CallResult};
+use twinlog_proto::v1::{AppendRequest, ErrorCode, RequestOutcome, call_reply::Result as CallResult};
 use twinlog_state_machine::{CommandHeader, Fingerprint};
 
 use super::history::{History, LogState, Refusal};
@@ -18,8 +18,8 @@ struct Binding {
     /// The state before the entry.
     state: LogState,
     timestamp_ms: u64,
-    /// 0 for a refusal.
     record_count: u64,
+    outcome: RequestOutcome,
 }
 
 /// The idempotency keys of one history. It keeps those that have expired too.
@@ -30,7 +30,7 @@ pub(crate) struct KeyBindings {
 }
 
 /// The entries that a reply may rely on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct KeyBounds {
     /// The keys of earlier entries had expired when the call arrived.
     start_index: LogIndex,
@@ -45,7 +45,7 @@ impl KeyBindings {
         index: LogIndex,
         header: &CommandHeader,
         state: LogState,
-        record_count: u64,
+        (record_count, outcome): (u64, RequestOutcome),
     ) -> Result<(), Violation> {
         let Some(key) = header.get_idempotency_key() else { return Ok(()) };
         let bindings = self.bindings.entry(key.to_vec()).or_default();
@@ -60,6 +60,7 @@ impl KeyBindings {
             state,
             timestamp_ms: header.timestamp_ms,
             record_count,
+            outcome,
         });
         Ok(())
     }
@@ -92,6 +93,17 @@ impl KeyBindings {
         Ok(())
     }
 
+    /// Returns the outcomes that `key` has had since a call arrived with `bounds`. The default stands for none.
+    pub fn list_possible_outcomes(&self, key: &[u8], bounds: KeyBounds) -> Vec<RequestOutcome> {
+        let bindings = self.bindings.get(key).into_iter().flatten();
+        let was_always_bound = bindings
+            .clone()
+            .any(|binding| binding.index <= bounds.last_index && binding.expiry_index >= self.start_index);
+        let outcomes =
+            bindings.filter(|binding| binding.expiry_index >= bounds.start_index).map(|binding| binding.outcome);
+        outcomes.chain((!was_always_bound).then(RequestOutcome::default)).collect()
+    }
+
     /// Returns how many entries have bound `key`. After an expiry, a request can have a second outcome.
     pub fn count_bindings(&self, key: &[u8]) -> usize {
         self.bindings.get(key).map_or(0, Vec::len)
@@ -119,9 +131,7 @@ impl History {
         };
         let is_justified = match result {
             CallResult::Append(reply) => bindings.any(|binding| {
-                is_own(binding, reply.deduplicated)
-                    && binding.record_count > 0
-                    && binding.state.end_offset == reply.first_offset
+                is_own(binding, reply.deduplicated) && binding.outcome.first_offset == Some(reply.first_offset)
             }),
             CallResult::Error(error) if error.code() == ErrorCode::IdempotencyMismatch => {
                 bindings.any(|binding| binding.fingerprint != fingerprint)
@@ -130,7 +140,10 @@ impl History {
                 Some(refusal) => bindings.any(|binding| {
                     error.is_logged_in_generation()
                         && is_own(binding, error.deduplicated)
-                        && binding.record_count == 0
+                        && binding.outcome.get_decline() == Some(error.code())
+                        && (binding.record_count == 0
+                            || self.payments.get(&binding.state.end_offset)
+                                == self.create_payment(request, binding.state, error.code()).as_ref())
                         && [
                             Some(binding.timestamp_ms),
                             self.ledger.future_timestamps_ms.contains(&binding.timestamp_ms).then_some(0),
@@ -138,7 +151,7 @@ impl History {
                         .into_iter()
                         .flatten()
                         .any(|time_ms| {
-                            self.evaluate_with_transfer(request, binding.state, binding.timestamp_ms, time_ms)
+                            self.evaluate_with_transfer(request, binding.state, binding.timestamp_ms, time_ms, false)
                                 == Err(refusal)
                         })
                 }),

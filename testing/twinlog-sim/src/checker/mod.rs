@@ -4,6 +4,7 @@
 //! `reply` compares each reply with that history. The commit order is known, so no search is needed.
 //! `claims` compares the results of the client library with both, and `ledger` the groups with each other.
 
+mod accounts;
 mod ages;
 mod claims;
 mod commit;
@@ -20,8 +21,10 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use twinlog_consensus::{Entry, Epoch, Generation, LogIndex, NodeId, TailId};
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{AppendRequest, Error, call::Request};
 
+pub(crate) use accounts::read_payment;
 pub(crate) use commit::NodeView;
 pub(crate) use history::{EntryId, History};
 pub(crate) use reply::{Attempt, Contact};
@@ -109,7 +112,7 @@ fn get_refused_generation(refusal: &Error) -> u64 {
 }
 
 impl Checker {
-    pub fn new(group_count: usize) -> Self {
+    pub fn new(group_count: usize, format_version: ClusterVersion) -> Self {
         let create_group = |_| GroupModel {
             histories: BTreeMap::from([(Generation(1), History::default())]),
             proposals: BTreeMap::new(),
@@ -123,7 +126,7 @@ impl Checker {
             groups: (0..group_count).map(create_group).collect(),
             operations: Vec::new(),
             acknowledged_offsets: BTreeMap::new(),
-            ledger: Default::default(),
+            ledger: ledger::LedgerChecks::new(format_version),
             lost_ranges: Default::default(),
         }
     }

@@ -27,6 +27,7 @@ pub(crate) struct Attempt {
     start_offset: u64,
     end_offset: u64,
     key_bounds: KeyBounds,
+    ledger_version: usize,
 }
 
 /// A process's latest evidence that it is not isolated.
@@ -60,6 +61,7 @@ impl Checker {
             start_offset,
             end_offset,
             key_bounds: history.get_key_bounds(),
+            ledger_version: history.declarations.len(),
         }
     }
 
@@ -152,6 +154,10 @@ fn check_success(
             require!(has_contact, Isolation, "the node had no contact since the leader query arrived");
             Ok(())
         }
+        (Request::Ledgers(request), CallResult::Ledgers(reply)) => {
+            let min_version = if generation == attempt.generation { attempt.ledger_version } else { 0 };
+            group.check_ledgers_reply(history, request, reply, min_version)
+        }
         (Request::Seal(_), CallResult::Seal(_)) | (Request::Reconcile(_), CallResult::Reconcile(_)) => Ok(()),
         // The checks of the backup's snapshots cover these.
         (Request::ReadEntries(_), CallResult::ReadEntries(_))
@@ -160,6 +166,10 @@ fn check_success(
         (Request::ListCredits(_), CallResult::ListCredits(reply)) => check_end_offset(reply.end_offset),
         (Request::Get(request), CallResult::Get(reply)) => {
             check_end_offset(reply.end_offset)?;
+            let key_bounds = if generation == attempt.generation { attempt.key_bounds } else { KeyBounds::default() };
+            require!(reply.outcomes.len() == request.idempotency_keys.len(), Linearizability, "an outcome is missing");
+            (request.idempotency_keys.iter().zip(&reply.outcomes))
+                .try_for_each(|(key, outcome)| history.check_outcome(key, key_bounds, *outcome))?;
             check_get(history, request, reply, min_start_offset)
         }
         (Request::History(request), CallResult::History(reply)) => {
@@ -224,7 +234,7 @@ fn check_append(
         Durability,
         "the records are not committed there"
     );
-    let changed_records = expected.iter().zip(&request.records).filter(|(_, record)| record.add.is_some());
+    let changed_records = expected.iter().zip(&request.records).filter(|(_, record)| record.has_balance());
     let balances: Vec<_> = changed_records.filter_map(|(record, _)| record.parse_balance()).collect();
     require!(reply.balances == balances, RequestOutcome, "the balances are {balances:?}");
     let copy_count = count_copies(group, history, reply.first_offset) as u32;
@@ -250,10 +260,11 @@ fn check_get(
             .iter()
             .map(|key| history.find_live_record(key, state))
             .chain(system_records.clone())
+            .map(|record| record.map(|record| Record { debit: None, ..record.clone() }))
             .collect::<Vec<_>>()
     };
     let expected: Vec<_> = states.map(find_records).collect();
-    let records = reply.results.iter().map(|result| result.record.as_ref()).collect();
+    let records = reply.results.iter().map(|result| result.record.clone()).collect();
     require!(expected.contains(&records), Linearizability, "the latest records at end_offset are one of {expected:?}");
     Ok(())
 }
@@ -267,8 +278,8 @@ fn check_read(
     let available = history.records.get(request.from_offset as usize..reply.end_offset as usize);
     require!(
         available.is_some_and(
-            |records| records.starts_with(&reply.records) && records.is_empty() == reply.records.is_empty()
-        ),
+            |records| records.len() >= reply.records.len() && records.is_empty() == reply.records.is_empty()
+        ) && history.has_records_at(request.from_offset, &reply.records),
         Linearizability,
         "the records differ from the committed ones"
     );
@@ -326,6 +337,10 @@ fn check_error(
         (ErrorCode::InvalidArgument, Request::Seal(_)) => true,
         // The copier has not noticed `finalize-upgrade` yet. Its last run must still have everything.
         (ErrorCode::InvalidArgument, Request::ReadEntries(read)) => read.max_format_version == 0,
+        // `check_idempotency_key` justifies the refusals by the rules of ledgers.
+        (ErrorCode::InvalidArgument, Request::Append(request)) => {
+            error.is_logged_in_generation() && !request.idempotency_key.is_empty()
+        }
         (ErrorCode::InvalidArgument | ErrorCode::UnknownGroup | ErrorCode::Unspecified, _) => false,
         (ErrorCode::BalanceOverflow | ErrorCode::NotABalance, _) => false,
         (ErrorCode::GenerationMismatch, _) => group.max_allowed_generation > Generation(1),

@@ -45,6 +45,18 @@ fn third_seeds_conserve_money() {
 }
 
 #[test]
+fn seeds_keep_the_rules_of_accounts() {
+    let mut totals = Statistics::default();
+    for seed in 0..80 {
+        let summary = twinlog_sim::run_ledger_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        summary.statistics.counts.iter().for_each(|(name, count)| totals.add_count(name, *count));
+    }
+    for name in ["ledger_payments", "blocked_payments", "payments_without_an_account", "payments_between_ledgers"] {
+        assert!(totals.get_count(name) > 100, "{name} is {}", totals.get_count(name));
+    }
+}
+
+#[test]
 fn due_hold_does_not_hang_a_leader_that_cannot_fence_its_full_follower() {
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || sender.send(run_transfer_seed(5_009_826).map(|_| ())));
@@ -1221,8 +1233,8 @@ fn outboxes_of_followers_stay_within_the_memory_of_their_node() -> TestResult {
     while execute_transfer(&mut simulation, sources[credit_count % 3], 0)? != Err(ErrorCode::OutboxFull) {
         credit_count += 1;
     }
-    // A backlog may take 32 KiB, at about 100 bytes for each credit.
-    assert!((300..400).contains(&credit_count), "credit_count is {credit_count}");
+    // A backlog may take 32 KiB, at about 170 bytes for each credit with its debit.
+    assert!((175..230).contains(&credit_count), "credit_count is {credit_count}");
     faults.into_iter().for_each(|fault| simulation.end_fault(fault));
     simulation.finish()
 }

@@ -56,7 +56,7 @@ impl Group {
             let transfer = Transfer::new(
                 self.id.0,
                 (self.get_generation(context), self.replica.get_epoch().term),
-                transfer,
+                (transfer, &request.idempotency_key),
                 &context.metadata,
             );
             transfer.visit_keys(&Rows::default(), |key| reads.row_keys.insert(key));
@@ -117,7 +117,7 @@ impl Group {
         let evaluation = if request.min_copies == 2 && !self.expects_two_copies(context) {
             Refusal::InsufficientCopies.into()
         } else {
-            append.evaluate(first_offset, inputs)
+            append.evaluate(self.get_leader_state(), inputs)
         };
         if self.get_leader_state().get_ledger().has_overdue_holds() {
             self.check_overdue_holds(context, &append, &evaluation, transfer.as_ref()).map_err(EarlyExit::Refuse)?;

@@ -13,6 +13,7 @@ mod entry_pages;
 mod errors;
 mod history;
 mod leader_state;
+mod ledgers;
 mod producer_memory;
 mod read;
 mod release;

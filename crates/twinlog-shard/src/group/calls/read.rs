@@ -64,6 +64,11 @@ impl Group {
                     context.send_unbuilt_reply(caller, reply);
                 }
                 Request::ListCursors(request) => self.serve_cursor_list(context, Call { caller, request }),
+                Request::Ledgers(_) => {
+                    let reply =
+                        context.get_log(self.id).get_state().get_ledgers().to_reply(self.create_header(context));
+                    context.send_reply(caller, api::call_reply::Result::Ledgers(reply.into()));
+                }
                 Request::GetLeader(_) => {
                     let reply = api::GetLeaderReply { header: Some(self.create_header(context)) };
                     context.send_reply(caller, api::call_reply::Result::GetLeader(reply));
@@ -103,7 +108,10 @@ impl Group {
         let header = self.create_header(context);
         let system_keys = RowKey::list_for_get(&call.request);
         let queries = call.request.keys.iter().map(|key| IndexQuery::new(IndexKey::Record(key), true));
-        let queries: SmallVec<[_; 2]> = queries.chain(system_keys.iter().map(RowKey::to_query)).collect();
+        let bindings =
+            call.request.idempotency_keys.iter().map(|key| IndexQuery::new(IndexKey::Idempotency(key), true));
+        let queries: SmallVec<[_; 2]> =
+            queries.chain(system_keys.iter().map(RowKey::to_query)).chain(bindings).collect();
         let lookup = context.storage.read_index(self.id, &queries, MAX_REPLY_BYTES);
         drop(queries);
         match lookup {

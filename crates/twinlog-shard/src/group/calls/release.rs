@@ -142,8 +142,9 @@ impl Group {
     ) {
         let has_two_copies = replication.has_two_copies(pending.own_entry);
         let is_replicated = pending.own_entry.index <= replication.two_copy_index;
+        let must_be_final = matches!(pending.reply, Reply::Seal(_)) || matches!(pending.reply, Reply::Ledgers(_));
         let awaits_second_copy = (!has_two_copies && pending.needs_two_copies)
-            || (matches!(pending.reply, Reply::Seal(_)) && !self.get_log_safety(context).is_final(pending.own_entry))
+            || (must_be_final && !self.get_log_safety(context).is_final(pending.own_entry))
             || (!is_replicated && self.is_holding_replies(context));
         let is_leadership_proven =
             pending.read_round.is_none_or(|round| self.check_leadership_proof(context, &pending.caller, round));

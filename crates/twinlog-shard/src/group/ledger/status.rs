@@ -90,6 +90,7 @@ impl Group {
             generation_sum: self.sum_enforced_generations(context),
             min_generation_sum: Some(state.get_min_generation_sum()),
             has_transfers: state.has_ledger(),
+            ledger_prefixes: state.get_ledgers().iterate_prefixes().map(bytes::Bytes::copy_from_slice).collect(),
             trim_logical_time: state.get_ledger().get_trim_logical_time(),
             ..Default::default()
         };

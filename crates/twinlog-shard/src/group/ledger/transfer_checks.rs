@@ -34,12 +34,12 @@ impl Group {
     /// Fails with a retryable error if restored holds that are past their original deadlines may be the only cause of
     /// the refusal of `append`, and starts their expiry.
     #[cold]
-    pub(in crate::group) fn check_overdue_holds<'a>(
+    pub(in crate::group) fn check_overdue_holds(
         &mut self,
         context: &mut ShardContext,
-        append: &Append<'a>,
+        append: &Append<'_>,
         evaluation: &Evaluation,
-        transfer: Option<&(Transfer<'a>, Box<Rows>)>,
+        transfer: Option<&(Transfer<'_>, Box<Rows>)>,
     ) -> Result<(), api::Error> {
         let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return Ok(()) };
         let header = CommandHeader::new(context.get_format_version(), state.get_last_timestamp_ms());

@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::MissedTickBehavior;
-use twinlog_client::{Client, ConsumeRequest, CursorCommitter, ErrorCode, GroupPosition, ReadReply};
+use twinlog_client::{Client, ConsumeRequest, CursorCommitter, ErrorCode, GroupPosition, ReadReply, Record};
 
+use super::payment_format::{convert_payment_to_json, describe_payment};
 use super::record_format::{
     RecordSource, warn_of_partial_end, warn_of_partial_start, write_export_line, write_text_line,
 };
@@ -31,6 +32,8 @@ pub struct PagePrinter {
     pub is_json: bool,
     /// Starts each line of text with the group.
     pub shows_group: bool,
+    /// Prints only the events of transfers.
+    pub shows_payments: bool,
     pub remaining_count: usize,
 }
 
@@ -44,6 +47,9 @@ impl PagePrinter {
     ) -> anyhow::Result<GroupPosition> {
         let (source, mut position) =
             (RecordSource::new(client, page.header.unwrap_or_default()), page.get_next_position());
+        if self.shows_payments {
+            return self.write_payments(stdout, page).map_err(convert_stdout_error);
+        }
         let records = &page.records[..page.records.len().min(self.remaining_count)];
         self.remaining_count -= records.len();
         if let Some(first) = records.first().filter(|_| page.starts_inside_append) {
@@ -63,6 +69,30 @@ impl PagePrinter {
         if let Some(first_omitted) = page.records.get(records.len()) {
             position.offset = first_omitted.offset;
             records.last().filter(|last| !last.last_in_append).inspect(|last| warn_of_partial_end(last.offset));
+        }
+        Ok(position)
+    }
+
+    /// The same for the events in `page`.
+    fn write_payments(&mut self, stdout: &mut impl Write, page: &ReadReply) -> std::io::Result<GroupPosition> {
+        let position @ GroupPosition { group, generation, .. } = page.get_next_position();
+        for record in &page.records {
+            let &Record { offset, timestamp, payment: Some(ref payment), .. } = record else { continue };
+            if self.remaining_count == 0 {
+                return Ok(GroupPosition { offset, ..position });
+            }
+            self.remaining_count -= 1;
+            if self.is_json {
+                let mut object = convert_payment_to_json(payment);
+                for (name, value) in
+                    [("group", group.into()), ("generation", generation), ("offset", offset), ("timestamp", timestamp)]
+                {
+                    object[name] = value.into();
+                }
+                writeln!(stdout, "{object}")?;
+            } else {
+                writeln!(stdout, "{group}\t{offset}\t{}", describe_payment(payment))?;
+            }
         }
         Ok(position)
     }

@@ -46,9 +46,10 @@ enum Command {
         /// Its group, from the first column of `twinlog credits rejected`
         #[arg(long, value_name = "G")]
         group: u32,
-        /// The account to pay. Unless it is the credit's own, its key selects its group; `twinlog hold capture` has --to-group
+        /// The account to pay [default: the credit's payer, in its group]. Unless it is that or the credit's own, its key
+        /// selects its group; `twinlog hold capture` has --to-group
         #[arg(long, value_name = "KEY")]
-        to: OsString,
+        to: Option<OsString>,
         #[command(flatten)]
         common: CommonArguments,
     },
@@ -80,13 +81,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 let hold = hold.with_context(|| {
                     format!("group {group} has no rejected credit {id:?}, or it is already refunded")
                 })?;
-                let reply = client.refund_rejected_credit(group, &hold, convert_to_bytes(&to)).await?;
+                let to = to.as_ref().map(convert_to_bytes).or_else(|| hold.get_payer().cloned());
+                let to = to.context("the credit names no payer that the caller may read: set --to")?;
+                let reply = client.refund_rejected_credit(group, &hold, to.clone()).await?;
                 ensure!(
                     !reply.deduplicated || client.get_hold(group, id.clone()).await?.is_none(),
                     "nothing was paid, because an earlier request has used the idempotency key {id:?}: pay the credit with \
                      `twinlog hold capture` and another key"
                 );
-                let credits = vec![hold.create_refund(group, convert_to_bytes(&to))];
+                let credits = vec![hold.create_refund(group, to)];
                 print_reply(&client, credits, &reply, common.output.json).await
             })
         }

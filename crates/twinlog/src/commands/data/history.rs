@@ -9,8 +9,11 @@ use serde_json::json;
 use twinlog_client::limits::MAX_HISTORY_CHANGES;
 use twinlog_client::{Change, HistoryRequest, Hold, Record, ReplyHeader};
 
+use super::payment_format::describe_account;
 use super::record_format::{print_warning, write_json_record};
-use super::transfer_format::{convert_hold_to_json, convert_unsequenced_credit_to_json, describe_credit};
+use super::transfer_format::{
+    convert_hold_to_json, convert_unsequenced_credit_to_json, describe_credit, describe_debit,
+};
 use super::{CommonArguments, convert_to_bytes, parse_time_ms};
 use crate::arguments::UsageError;
 use crate::output::{add_bytes_field, convert_stdout_error, escape_text, open_buffered_stdout};
@@ -106,13 +109,19 @@ fn write_text_change(writer: &mut impl Write, change: &Change, record: &Record) 
     };
     let mut details = Vec::new();
     let credit_kind = if record.delta() < 0 { "reversal of credit" } else { "credit" };
-    details.extend(record.source_group.map(|group| format!("{credit_kind} {} from group {group}", record.sequence)));
+    details.extend(record.source_group.map(|group| {
+        format!("{credit_kind} {} from group {group}{}", record.sequence, describe_debit(record.debit.as_deref()))
+    }));
+    let held = record.account.as_ref().map(|account| account.held).filter(|_| iterate_holds(change).next().is_some());
+    let changes_rules = record.delta == Some(0) && iterate_holds(change).next().is_none();
+    details.extend(record.account.as_deref().filter(|_| changes_rules).map(describe_account));
     details.extend(
         iterate_holds(change)
             .map(|(name, hold)| format!("{} {} of {}", name.replace('_', " "), escape_text(&hold.id), hold.amount)),
     );
     details.extend(change.credits.iter().map(describe_credit));
-    if !change.idempotency_key.is_empty() {
+    details.extend(held.map(|held| format!("held {held}")));
+    if !change.idempotency_key.is_empty() && record.debit.is_none() {
         details.push(format!("idempotency key {}", escape_text(&change.idempotency_key)));
     }
     for header in &record.headers {

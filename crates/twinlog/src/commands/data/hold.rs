@@ -7,7 +7,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use twinlog_client::{AppendRequest, Client, Hold, NewHold};
 
-use super::transfer::{CallArguments, CreditArguments, PayerArguments, parse_amount};
+use super::transfer::{CallArguments, CreditArguments, GroupArguments, PayerArguments, parse_amount};
 use super::transfer_format::{convert_hold_to_json, describe_hold};
 use super::{CommonArguments, convert_to_bytes, print_group_lines};
 use crate::output::{escape_text, print_line};
@@ -36,12 +36,28 @@ enum Command {
         #[command(flatten)]
         call: CallArguments,
     },
+    /// Replace a hold by one with another amount. An increase comes from its account
+    Adjust {
+        #[command(flatten)]
+        hold: HoldArguments,
+        /// The new total to reserve
+        #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = parse_amount)]
+        amount: u64,
+        /// The time from now after which that returns to the account
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires_in: Duration,
+        #[command(flatten)]
+        call: CallArguments,
+    },
     /// Close a hold, pay accounts from it, and return the rest to its payer
     Capture {
         #[command(flatten)]
         hold: HoldArguments,
         #[command(flatten)]
         credits: CreditArguments,
+        /// Take what exceeds the hold from its account, as for a tip
+        #[arg(long)]
+        top_up: bool,
         /// Keep this much of the rest reserved, under the same ID
         #[arg(long, value_name = "N", requires = "expires_in", allow_negative_numbers = true, value_parser = parse_amount)]
         keep: Option<u64>,
@@ -82,22 +98,13 @@ enum Command {
 struct HoldArguments {
     /// The ID of the hold
     id: OsString,
-    /// The hold's payer, which only selects the group
-    #[arg(long, value_name = "KEY", required_unless_present = "group", conflicts_with = "group")]
-    from: Option<OsString>,
-    /// The hold's group, instead of --from
-    #[arg(long, value_name = "G")]
-    group: Option<u32>,
+    #[command(flatten)]
+    payer: GroupArguments,
 }
 
 impl HoldArguments {
-    fn resolve_group(&self, client: &Client) -> anyhow::Result<u32> {
-        let find_group = || client.get_metadata().find_group(self.from.as_ref()?.as_encoded_bytes());
-        self.group.or_else(find_group).context("the metadata has no hash range for the key of --from")
-    }
-
     fn create_void(&self, client: &Client) -> anyhow::Result<AppendRequest> {
-        Ok(AppendRequest::new_void(self.resolve_group(client)?, convert_to_bytes(&self.id)))
+        Ok(AppendRequest::new_void(self.payer.resolve_group(client)?, convert_to_bytes(&self.id)))
     }
 }
 
@@ -106,14 +113,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Create { id, amount, expires_in, payer, call } => call.execute_request(|_| {
             Ok(payer.create_request().with_hold(NewHold::new(convert_to_bytes(&id), amount, expires_in)))
         }),
-        Command::Capture { hold, credits, keep, expires_in, call } => call.execute_request(|client| {
+        Command::Adjust { hold, amount, expires_in, call } => call.execute_request(|client| {
+            Ok(hold.create_void(client)?.with_top_up().with_hold(NewHold::new(
+                convert_to_bytes(&hold.id),
+                amount,
+                expires_in,
+            )))
+        }),
+        Command::Capture { hold, credits, top_up, keep, expires_in, call } => call.execute_request(|client| {
             let request = credits.add_credits(hold.create_void(client)?)?;
+            let request = if top_up { request.with_top_up() } else { request };
             let Some((amount, timeout)) = keep.zip(expires_in) else { return Ok(request) };
             Ok(request.with_hold(NewHold::new(convert_to_bytes(&hold.id), amount, timeout)))
         }),
         Command::Void { hold, call } => call.execute_request(|client| hold.create_void(client)),
         Command::Get { hold, common } => common.run_with_client(async |client| {
-            let (group, id) = (hold.resolve_group(&client)?, convert_to_bytes(&hold.id));
+            let (group, id) = (hold.payer.resolve_group(&client)?, convert_to_bytes(&hold.id));
             let hold = client.get_hold(group, id.clone()).await?;
             let hold = hold.with_context(|| format!("group {group} has no open hold {}", escape_text(&id)))?;
             print_line(format_hold(group, &hold, common.output.json))

@@ -1,6 +1,7 @@
 //! The commands that write and read records.
 
 pub mod accept_loss;
+pub mod account;
 pub mod append;
 mod consume;
 pub mod credits;
@@ -11,10 +12,13 @@ pub mod history;
 pub mod hold;
 mod import;
 mod input_form;
+pub mod ledger;
 pub mod locate;
+pub mod outcome;
 mod output_file;
 mod page_size;
 mod page_spool;
+pub mod payment_format;
 mod range_reader;
 pub mod read;
 mod record_format;

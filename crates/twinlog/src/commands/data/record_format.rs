@@ -10,7 +10,8 @@ use twinlog_client::{Client, NewRecord, Record, ReplyHeader};
 use twinlog_proto::v1::Header;
 
 use super::input_form::describe_foreign_form;
-use super::transfer_format::{JsonSystemRow, convert_row_to_json, describe_row};
+use super::payment_format::{convert_account_to_json, convert_payment_to_json};
+use super::transfer_format::{JsonSystemRow, convert_debit_to_json, convert_row_to_json, describe_row};
 use crate::output::escape_text;
 
 /// The fields of [`write_json_record`] and of [`ScanSummary`]. Tools with a fixed schema write absent ones as `null`.
@@ -36,6 +37,9 @@ struct JsonLine {
     logical_time: IgnoredAny,
     source_group: IgnoredAny,
     sequence: IgnoredAny,
+    account: IgnoredAny,
+    debit: IgnoredAny,
+    payment: IgnoredAny,
     system: Option<Box<JsonSystemRow>>,
     first_in_append: Option<JsonFlag>,
     last_in_append: Option<JsonFlag>,
@@ -145,6 +149,7 @@ pub fn parse_json_line(text: &[u8]) -> anyhow::Result<InputLine> {
         expires: line.expires.is_some_and(|flag| flag.0),
         headers: headers.collect::<anyhow::Result<_>>()?,
         add: None,
+        account: None,
     };
     Ok(InputLine::Record(RecordLine {
         record,
@@ -250,6 +255,15 @@ fn write_json_attributes(writer: &mut impl Write, record: &Record) -> io::Result
     if let Some(group) = record.source_group {
         write!(writer, r#","source_group":{group},"sequence":{}"#, record.sequence)?;
     }
+    if let Some(account) = &record.account {
+        write!(writer, r#","account":{}"#, convert_account_to_json(account))?;
+    }
+    if let Some(debit) = &record.debit {
+        write!(writer, r#","debit":{}"#, convert_debit_to_json(debit))?;
+    }
+    if let Some(payment) = &record.payment {
+        write!(writer, r#","payment":{}"#, convert_payment_to_json(payment))?;
+    }
     if record.redacted {
         writer.write_all(br#","redacted":true"#)?;
     }
@@ -332,6 +346,8 @@ pub fn write_export_line(
 pub fn write_text_line(writer: &mut impl Write, record: &Record) -> io::Result<()> {
     let value = if record.redacted {
         "(redacted)".into()
+    } else if let Some(code) = record.payment.as_ref().and_then(|payment| payment.get_decline()) {
+        format!("(transfer declined with {})", code.get_short_name()).into()
     } else if record.system.is_some() {
         format!("({})", describe_row(record.get_system_row())).into()
     } else if record.tombstone {

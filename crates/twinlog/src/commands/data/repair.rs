@@ -6,14 +6,14 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde_json::{Value, json};
-use twinlog_client::{Client, Credit};
+use twinlog_client::{Client, Credit, Debit};
 use twinlog_cluster::{
     ChannelRepair, RepairMode, RepairPlan, RepairScope, execute_repair, is_repair_conflict, plan_repair,
 };
 use twinlog_proto::limits::REMAINDER_CURSOR_NAME;
 use twinlog_proto::v1::ListCursorsRequest;
 
-use super::transfer_format::{convert_credit_to_json, describe_credit};
+use super::transfer_format::{add_debit, convert_credit_to_json, describe_credit, describe_debit};
 use crate::output::{escape_text, print_json, print_line};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -70,6 +70,10 @@ pub async fn repair_channels(
                     channels.extend(new_channels.map(convert_channel_to_json).inspect(|channel| eprintln!("{channel}")))
                 }
                 None => new_channels.try_for_each(print_channel)?,
+            }
+            for (group, prefix) in &plan.lost_declarations {
+                let action = if options.dry_run { "a repair declares" } else { "declaring" };
+                eprintln!("warning: group {group} has lost the ledger {}; {action} it again", escape_text(prefix));
             }
             if !options.dry_run {
                 result = execute_repair(&caller, plan, options.accept_incomplete, |channel, debit| {
@@ -134,7 +138,10 @@ fn check_agreement(plan: &RepairPlan, options: RepairOptions) -> anyhow::Result<
         incomplete_count == 0 || options.accept_incomplete,
         "{incomplete_count} incomplete channels were left unchanged; `twinlog credits repair --accept-incomplete` resumes them"
     );
-    ensure!(!options.dry_run || plan.channels.is_empty(), "dry run: nothing was changed; to repair, remove --dry-run");
+    ensure!(
+        !options.dry_run || (plan.channels.is_empty() && plan.lost_declarations.is_empty()),
+        "dry run: nothing was changed; to repair, remove --dry-run"
+    );
     Ok(())
 }
 
@@ -159,29 +166,41 @@ fn print_summary(compared_channel_count: u64, report: &Report, options: RepairOp
     ))
 }
 
-/// Iterates over the action, the sequence, the timestamp and the credit of each correction.
-fn iterate_corrections(channel: &ChannelRepair) -> impl Iterator<Item = (&'static str, u64, u64, &Credit)> {
+/// Iterates over the action, the sequence, the timestamp, the credit and the debit of each correction.
+fn iterate_corrections(
+    channel: &ChannelRepair,
+) -> impl Iterator<Item = (&'static str, u64, u64, &Credit, Option<&Debit>)> {
     let reversals = channel.reversals.iter().filter_map(|outcome| {
-        Some(("reverse", outcome.reversal.sequence, outcome.timestamp_ms, outcome.reversal.credit.as_ref()?))
+        Some((
+            "reverse",
+            outcome.reversal.sequence,
+            outcome.timestamp_ms,
+            outcome.reversal.credit.as_ref()?,
+            outcome.reversal.debit.as_deref(),
+        ))
     });
     let replays = channel.replays.iter();
-    reversals.chain(
-        replays.filter_map(|debit| {
-            Some(("replay", debit.outbox.sequence, debit.timestamp_ms, debit.outbox.credit.as_ref()?))
-        }),
-    )
+    reversals.chain(replays.filter_map(|debit| {
+        Some((
+            "replay",
+            debit.outbox.sequence,
+            debit.timestamp_ms,
+            debit.outbox.credit.as_ref()?,
+            debit.outbox.debit.as_deref(),
+        ))
+    }))
 }
 
 fn print_channel(channel: &ChannelRepair) -> anyhow::Result<()> {
     print_line(format_args!("channel from group {} to group {}", channel.source_group, channel.destination_group))?;
-    for (action, sequence, timestamp_ms, credit) in iterate_corrections(channel) {
+    for (action, sequence, timestamp_ms, credit, debit) in iterate_corrections(channel) {
         let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms));
         let headers = credit
             .headers
             .iter()
             .map(|header| format!(", {}={}", escape_text(header.key.as_bytes()), escape_text(&header.value)));
-        let headers = headers.collect::<Vec<_>>().concat();
-        print_line(format_args!("  {action:<8} {}: sequence {sequence}, {time}{headers}", describe_credit(credit)))?;
+        let details = describe_debit(debit) + &headers.collect::<Vec<_>>().concat();
+        print_line(format_args!("  {action:<8} {}: sequence {sequence}, {time}{details}", describe_credit(credit)))?;
     }
     if !channel.is_complete {
         print_line("  warning  incomplete: a trim or corruption has removed records, so further credits may differ")?;
@@ -193,7 +212,10 @@ fn print_channel(channel: &ChannelRepair) -> anyhow::Result<()> {
 }
 
 fn convert_channel_to_json(channel: &ChannelRepair) -> Value {
-    let convert_correction = |(action, sequence, timestamp_ms, credit)| json!({ "action": action, "timestamp": timestamp_ms, "credit": convert_credit_to_json(credit, sequence) });
+    let convert_correction = |(action, sequence, timestamp_ms, credit, debit)| {
+        let credit = add_debit(convert_credit_to_json(credit, sequence), debit);
+        json!({ "action": action, "timestamp": timestamp_ms, "credit": credit })
+    };
     json!({
         "source_group": channel.source_group,
         "destination_group": channel.destination_group,

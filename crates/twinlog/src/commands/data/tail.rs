@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Print a record only once it is on both replicas
     #[arg(long)]
     two_copies: bool,
+    /// Print one line for each transfer, declines included, instead of the records. --count counts those lines
+    #[arg(long)]
+    payments: bool,
     /// Start at this offset
     #[arg(long, value_name = "OFFSET", conflicts_with = "last")]
     from: Option<u64>,
@@ -51,7 +54,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     initialize_logging(&LogOptions::default())?;
     let (generation, shows_group) = (arguments.generation, arguments.group.len() != 1);
     let remaining_count = arguments.count.unwrap_or(usize::MAX);
-    let mut printer = PagePrinter { is_json: arguments.common.output.json, shows_group, remaining_count };
+    let mut printer = PagePrinter {
+        is_json: arguments.common.output.json,
+        shows_group,
+        shows_payments: arguments.payments,
+        remaining_count,
+    };
     // A subscription also works below format version 5.
     if shows_group || arguments.cursor.is_some() || arguments.two_copies {
         let request = create_consume_request(&arguments)?;

@@ -34,12 +34,23 @@ pub struct PayerArguments {
     /// The group of that account [default: the one that its key maps to]
     #[arg(long, value_name = "G")]
     group: Option<u32>,
-    /// Refuse a resulting balance below this
+    /// Refuse a resulting balance below this. If the account has its own minimum, 0 selects that, and no value lowers it
     #[arg(long, value_name = "BALANCE", default_value_t = 0, allow_negative_numbers = true)]
     minimum: i64,
     /// Accept any resulting balance, for an account through which money enters the ledger
     #[arg(long, conflicts_with = "minimum")]
     external: bool,
+}
+
+/// Selects the group of a payer.
+#[derive(clap::Args)]
+pub struct GroupArguments {
+    /// The payer, which only selects the group
+    #[arg(long, value_name = "KEY", required_unless_present = "group", conflicts_with = "group")]
+    from: Option<OsString>,
+    /// The payer's group, instead of --from
+    #[arg(long, value_name = "G")]
+    group: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -91,6 +102,13 @@ impl PayerArguments {
         let key = convert_to_bytes(&self.from);
         let payer = if self.external { Payer::new_external(key) } else { Payer { key, minimum: self.minimum } };
         AppendRequest { group: self.group, ..AppendRequest::new_transfer(payer, []) }
+    }
+}
+
+impl GroupArguments {
+    pub fn resolve_group(&self, client: &Client) -> anyhow::Result<u32> {
+        let find_group = || client.get_metadata().find_group(self.from.as_ref()?.as_encoded_bytes());
+        self.group.or_else(find_group).context("the metadata has no hash range for the key of --from")
     }
 }
 

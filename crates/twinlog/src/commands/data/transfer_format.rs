@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
-use twinlog_client::{Credit, Header, Hold, OutboxCredit, SystemRow};
+use twinlog_client::{Credit, Debit, Header, Hold, OutboxCredit, SystemRow};
 
 use crate::output::{add_bytes_field, escape_text};
 
@@ -16,8 +16,31 @@ fn add_headers(mut object: Value, headers: &[Header]) -> Value {
     object
 }
 
+pub fn convert_debit_to_json(debit: &Debit) -> Value {
+    let object = add_bytes_field(json!({ "timestamp": debit.timestamp }), "reference", &debit.reference);
+    add_optional_field(object, "payer", &debit.payer)
+}
+
+/// Returns text that continues the description of a credit.
+pub fn describe_debit(debit: Option<&Debit>) -> String {
+    debit.map_or_else(String::new, |Debit { payer, reference, .. }| {
+        let payer = if payer.is_empty() { String::new() } else { format!(", payer {}", escape_text(payer)) };
+        format!("{payer}, reference {}", escape_text(reference))
+    })
+}
+
+pub fn add_optional_field(object: Value, name: &str, bytes: &[u8]) -> Value {
+    if bytes.is_empty() { object } else { add_bytes_field(object, name, bytes) }
+}
+
+pub fn add_debit(mut object: Value, debit: Option<&Debit>) -> Value {
+    debit.inspect(|debit| object["debit"] = convert_debit_to_json(debit));
+    object
+}
+
 pub fn convert_hold_to_json(hold: &Hold) -> Value {
     let object = json!({ "amount": hold.amount, "deadline_ms": (hold.deadline_ms > 0).then_some(hold.deadline_ms) });
+    let object = add_debit(object, hold.debit.as_deref());
     add_headers(add_bytes_field(add_bytes_field(object, "id", &hold.id), "key", &hold.key), &hold.headers)
 }
 
@@ -38,8 +61,8 @@ pub fn convert_row_to_json(row: Option<&SystemRow>) -> Value {
         Some(SystemRow::Hold(hold)) => json!({ "hold": convert_hold_to_json(hold) }),
         Some(SystemRow::ClosedHold(hold)) => json!({ "closed_hold": convert_hold_to_json(hold) }),
         Some(SystemRow::ExpiredHold(hold)) => json!({ "expired_hold": convert_hold_to_json(hold) }),
-        Some(SystemRow::Outbox(OutboxCredit { sequence, credit, .. })) => {
-            json!({ "outbox": credit.as_ref().map(|credit| convert_credit_to_json(credit, *sequence)) })
+        Some(SystemRow::Outbox(OutboxCredit { sequence, credit, debit, .. })) => {
+            json!({ "outbox": credit.as_ref().map(|credit| add_debit(convert_credit_to_json(credit, *sequence), debit.as_deref())) })
         }
         Some(SystemRow::Received(position)) => {
             json!({ "received": { "group": position.group, "sequence": position.sequence } })
@@ -83,7 +106,7 @@ pub struct JsonSequences {
 pub fn describe_hold(hold: &Hold) -> String {
     let (id, key, amount) = (escape_text(&hold.id), escape_text(&hold.key), hold.amount);
     if hold.is_rejected_credit() {
-        return format!("{id}: {amount} rejected by {key}");
+        return format!("{id}: {amount} rejected by {key}{}", describe_debit(hold.debit.as_deref()));
     }
     let deadline = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(hold.deadline_ms));
     format!("{id}: {amount} of {key} until {deadline}")

@@ -365,3 +365,33 @@ async fn node_that_has_missed_its_removal_serves_no_consumer() {
     };
     assert_refused(tokio::time::timeout(CONDITION_TIMEOUT, receive_error).await.unwrap(), ErrorCode::ForwardingRefused);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_manage_changes_an_account_and_a_payee_sees_no_unreadable_payer() {
+    let cluster = SecureCluster::start().await;
+    let (owner, team) =
+        (cluster.create_team("payments", Role::Operator).await, cluster.create_team("shop", Role::Client).await);
+    assert_denied(team.client.declare_ledger("eur/").await);
+    owner.client.declare_ledger("eur/").await.unwrap();
+    cluster.change_access("grant shop read,write,id --prefix eur/shop");
+    let open_account = |key, minimum| create_append([NewRecord::open_account(key, minimum)]).with_idempotency_key(key);
+    assert_denied(team.append_twice(open_account("eur/shop", 0)).await);
+    cluster.change_access("grant shop manage --prefix eur/shop");
+    team.append_twice(open_account("eur/shop", 0)).await.unwrap();
+    owner.append_twice(open_account("eur/secret", -100)).await.unwrap();
+
+    let create_payment =
+        |id, payer, payee| create_transfer(id, Funding::Payer(Payer::new(payer)), &[(0, payee, 60)], None);
+    owner.append_twice(create_payment("order", "eur/secret", "eur/shop")).await.unwrap();
+    assert_refused(owner.append_twice(create_payment("second", "eur/secret", "eur/shop")).await, ErrorCode::Overdraft);
+    owner.append_twice(create_payment("eur/shop/refund", "eur/shop", "eur/secret")).await.unwrap();
+    let records = read_log(&team.client, 0).await;
+    let debit = records.iter().find_map(|record| record.debit.as_ref()).unwrap();
+    assert_eq!((&debit.payer[..], &debit.reference[..]), (&b""[..], &b"order"[..]));
+    assert_eq!(Vec::from_iter(records.iter().flat_map(|record| Some(record.payment.as_ref()?.amount))), [60]);
+    let history =
+        team.client.get_history(HistoryRequest { group: Some(0), ..HistoryRequest::new("eur/shop") }).await.unwrap();
+    assert!(!format!("{records:?}{history:?}").contains("secret"), "{records:?}{history:?}");
+    assert_denied(team.client.get_outcome(0, "second").await);
+    assert!(team.client.get_outcome(0, "eur/shop/refund").await.unwrap().is_some());
+}

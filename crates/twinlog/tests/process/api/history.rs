@@ -57,7 +57,7 @@ async fn statement_has_every_kind_of_change_and_reports_a_trim() {
         "+20\t59\tclosed hold h1 of 50, 30 to hotel in group 1, idempotency key capture",
         "-50\t39\tnew hold h1 of 50, idempotency key hold",
         "-21\t89\t20 to shop in group 1, 1 to fee in group 0, idempotency key pay",
-        "+100\t110\tcredit 1 from group 1",
+        "+100\t110\tcredit 1 from group 1, payer bank, reference deposit",
         "(put)\t10\t",
     ];
     assert_eq!(list_rows(""), expected_rows);

@@ -104,6 +104,7 @@ async fn wait_for_final_balances(ledger: &Ledger) -> Vec<Record> {
 #[tokio::test]
 async fn money_is_conserved_and_each_transfer_applies_once() {
     let cluster = TestCluster::start(4, GROUP_COUNT).await;
+    create_ledger(&cluster, &Vec::from_iter((0..ACCOUNT_COUNT).map(|number| format!("user-{number}"))).join(" ")).await;
     let mut reports = Reports::default();
     for fault in
         ["kill --target node:0", "cut --from rack-a --to rack-b", "kill --target rack-b", "pause --target node:2"]
@@ -169,6 +170,12 @@ async fn run_ledger(cluster: &TestCluster, arguments: &str) -> String {
     CommandLine::parse_from(line.split(' ')).run().await.unwrap_or_else(|error| format!("{error:#}"))
 }
 
+/// Declares the ledger, and opens `accounts`, which are separated by spaces.
+async fn create_ledger(cluster: &TestCluster, accounts: &str) {
+    assert_eq!(run_ledger(cluster, "init").await, "completed");
+    assert_eq!(run_ledger(cluster, &format!("open {accounts}")).await, "completed");
+}
+
 /// Returns the first account from `user-{first_number}` whose group satisfies `is_expected_group`.
 fn find_account(ledger: &Ledger, first_number: u32, is_expected_group: impl Fn(u32) -> bool) -> String {
     let mut accounts = (first_number..).map(|number| format!("user-{number}"));
@@ -182,6 +189,7 @@ async fn each_id_has_one_result_within_a_group_and_across_groups() {
     for (payer_number, is_local) in [(1000, true), (2000, false)] {
         let payer = find_account(&ledger, payer_number, |group| group == 0);
         let payee = find_account(&ledger, payer_number + 500, |group| (group == 0) == is_local);
+        create_ledger(&cluster, &format!("{payer} {payee}")).await;
         for (arguments, expected_text) in [
             ("transfer --id early --from PAYER --to PAYEE --amount 30", "rejected"),
             ("transfer --id PAYER --from external --to PAYER --amount 100", "completed"),
@@ -208,12 +216,13 @@ async fn payment_goes_from_authorization_to_refund_and_settlement() {
     let cluster = start_without_failover(2, GROUP_COUNT, &[]).await;
     let client = cluster.connect_client().await;
     let ledger = Ledger::new(client.clone());
+    create_ledger(&cluster, "alice shop").await;
     for (arguments, expected_text) in [
         ("transfer --id 1 --from external --to alice --amount 1000", "completed"),
         ("authorize --order a --payer alice --amount 600", "completed"),
         ("authorize --order b --payer alice --amount 401", "rejected"),
         ("authorize --order c --payer alice --amount 400", "completed"),
-        ("audit", "-1000 in 2 accounts + 1000 held + 0 rejected + 0 in transit = 0"),
+        ("audit", "-1000 in 7 accounts + 1000 held + 0 rejected + 0 in transit = 0"),
         ("void --order c --payer alice", "completed"),
         ("capture --order c --payer alice --merchant shop --amount 1", "rejected"),
         ("refund --order a --payer alice --id 1 --amount 1", "is not captured"),
@@ -229,6 +238,8 @@ async fn payment_goes_from_authorization_to_refund_and_settlement() {
         ("settle --id 2 --merchant shop --amount 1195", "completed"),
         ("balance external", "-805"),
         ("authorize --order d --payer alice --amount 7", "completed"),
+        ("freeze alice", "completed"),
+        ("capture --order d --payer alice --merchant shop --amount 7", "rejected"),
     ] {
         let output = run_ledger(&cluster, arguments).await;
         assert!(output.contains(expected_text), "{arguments}: {output}");
@@ -238,8 +249,11 @@ async fn payment_goes_from_authorization_to_refund_and_settlement() {
         let before_offset = client.get_offset_range(group).await.unwrap().end;
         client.trim(TrimRequest { group, before_offset, ..Default::default() }).await.unwrap();
     }
-    assert_eq!(run_ledger(&cluster, "audit").await, "-7 in 4 accounts + 7 held + 0 rejected + 0 in transit = 0");
-    client.append(AppendRequest::new([NewRecord::add_to_balance("account/bob", 1, None)])).await.unwrap();
+    assert_eq!(run_ledger(&cluster, "audit").await, "-7 in 7 accounts + 7 held + 0 rejected + 0 in transit = 0");
+    let request = AppendRequest::new([NewRecord::add_to_balance("account/bob", 1, None)]);
+    assert_refused(client.append(request.clone()).await, ErrorCode::InvalidArgument);
+    client.remove_ledger("account/").await.unwrap();
+    client.append(request).await.unwrap();
     assert!(run_ledger(&cluster, "audit").await.ends_with("= 1, expected 0"));
 }
 
@@ -250,6 +264,7 @@ async fn refund_id_belongs_to_one_order_whatever_the_group_of_its_merchant() {
     let ledger = Ledger::new(client.clone());
     let find_group = |name: &str| client.get_metadata().find_group(format!("account/{name}").as_bytes());
     let other_merchant = (0..).map(|index| format!("cafe-{index}")).find(|name| find_group(name) != find_group("shop"));
+    create_ledger(&cluster, &format!("alice shop {}", other_merchant.as_ref().unwrap())).await;
     for (arguments, expected_text) in [
         ("transfer --id 1 --from external --to alice --amount 400", "completed"),
         ("authorize --order a --payer alice --amount 200", "completed"),

@@ -1,6 +1,7 @@
 //! The public API and the data commands, on clusters of real processes. docs/reference/api.md is the specification.
 
 mod access;
+mod accounts;
 mod backups;
 mod calls;
 mod clocks;

@@ -25,7 +25,7 @@ fn create_deposit(idempotency_key: impl ToString, credits: impl IntoIterator<Ite
 }
 
 /// Returns another group that has `node_count` nodes in common with group 0.
-fn find_group_with_shared_nodes(metadata: &ClusterMetadata, node_count: usize) -> u32 {
+pub(super) fn find_group_with_shared_nodes(metadata: &ClusterMetadata, node_count: usize) -> u32 {
     let list_node_ids = |group: u32| metadata.groups[group as usize].list_node_ids();
     let count_shared_nodes =
         |group| list_node_ids(group).filter(|id| list_node_ids(0).any(|other| other == *id)).count();
@@ -255,10 +255,16 @@ async fn commands_move_money_and_refuse_bad_input_without_a_change() {
 
 /// Pays `credit`, and wipes both nodes of its group. Returns the groups that only those nodes had, and one of the nodes.
 async fn lose_credit(cluster: &TestCluster, client: &Client, credit: &Credit) -> (Vec<String>, u32) {
-    let (metadata, group) = (client.get_metadata(), credit.group());
-    client.append(create_deposit("lost", [credit.clone()])).await.unwrap();
+    lose_payment(cluster, client, create_deposit("lost", [credit.clone()])).await
+}
+
+/// The same for the only credit of `request`, which group 0 pays.
+pub(super) async fn lose_payment(cluster: &TestCluster, client: &Client, request: AppendRequest) -> (Vec<String>, u32) {
+    let (metadata, group) = (client.get_metadata(), request.transfer.as_ref().unwrap().credits[0].group());
+    let reply = client.append(AppendRequest { group: Some(0), credit_wait_ms: WAIT_MS, ..request }).await.unwrap();
     // The system record after the debit and its outbox record settles the credit.
-    wait_until("the settlement", CONDITION_TIMEOUT, async || read_log(client, 0).await.len() > 2).await.unwrap();
+    let is_settled = async || read_log(client, 0).await.len() as u64 > reply.first_offset + 2;
+    wait_until("the settlement", CONDITION_TIMEOUT, is_settled).await.unwrap();
     let placement = metadata.groups[group as usize];
     for node_id in placement.list_node_ids() {
         cluster.inject(&format!("wipe --target node:{node_id}")).await;

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use twinlog_proto::v1::{Credit, DebitCopy, Header, Hold, OutboxCredit, Record, system_record::Row};
 
-use crate::checker::transfer_model::{ExpectedRecords, SystemKey, get_debited_credit, get_open_hold, is_reversal};
+use crate::checker::accounts::find_ledger;
+use crate::checker::transfer_model::{
+    ExpectedRecords, SystemKey, get_debit, get_debited_credit, get_open_hold, is_credit, is_reversal,
+};
 use crate::checker::{Checker, GroupModel, History};
 use crate::{
     Violation,
@@ -105,7 +108,7 @@ impl GroupModel {
     }
 
     /// Returns whether the entry at `index` of `history` is or was durable on two nodes, as a replica or in a tail.
-    pub(super) fn has_two_copies(&self, history: &History, index: usize) -> bool {
+    pub(in crate::checker) fn has_two_copies(&self, history: &History, index: usize) -> bool {
         let entry_id = history.entry_ids[index - 1];
         let is_in_tail =
             |((_, tail_id), end_index): (&(_, twinlog_consensus::TailId), &twinlog_consensus::LogIndex)| {
@@ -157,6 +160,8 @@ impl Checker {
         let previous_time =
             record.offset.checked_sub(1).map_or(0, |offset| history.records[offset as usize].logical_time);
         require!(record.logical_time >= previous_time.max(record.timestamp), Snapshot, "the logical time is too low");
+        let lacks_debit = is_credit(record) && get_debit(record).is_none();
+        require!(!lacks_debit || !self.ledger.requires_debits, RequestOutcome, "the credit names no payment");
         if let Some(source) = record.source_group.filter(|source| *source != group) {
             if is_reversal(record) {
                 require!(
@@ -168,12 +173,22 @@ impl Checker {
             }
             let credit = self.check_outcome((source, group), history, record)?;
             // After a loss, the repeat of a transfer can get the same sequence in a later generation.
-            let debits = self.groups[source as usize].histories.values().flat_map(|other| other.list_debits(group));
-            let debits =
-                debits.filter(|debit| debit.offset == record.sequence && get_credit_id(debit) == credit.headers);
-            let results = debits.filter_map(get_outbox).map(|outbox| {
+            let debits = self.groups[source as usize].histories.values().flat_map(|other| {
+                let debits = other
+                    .list_debits(group)
+                    .into_iter()
+                    .filter(|debit| debit.offset == record.sequence && get_credit_id(debit) == credit.headers);
+                let prefixes = other.get_prefixes(other.get_ledger_version(record.sequence));
+                debits.filter_map(get_outbox).map(|outbox| (outbox, find_ledger(prefixes, &credit.key).is_some()))
+            });
+            // Only a repair replays a credit, and that bypasses the rules.
+            let is_replay = record.system.is_none() && self.may_have_stopped((source, group));
+            let results = debits.map(|(outbox, is_in_ledger)| {
                 self.check_credit_record((group, outbox.generation), history, record, |expected, is_key_lost| {
-                    expected.add_credit(credit, Some((source, record.sequence)), is_key_lost);
+                    let is_blocked = !is_replay && expected.is_credit_blocked(&credit.key, is_in_ledger);
+                    // A destination omits the debit until it has learned of format version 7.
+                    let debit = outbox.debit.clone().filter(|_| !lacks_debit);
+                    expected.add_credit((credit, debit), Some((source, record.sequence)), is_key_lost || is_blocked);
                 })
             });
             results.reduce(Result::or).expect("the outcome has a debit")?;
@@ -198,6 +213,11 @@ impl Checker {
                 history,
                 &history.records[record.offset as usize + 1],
                 |expected, is_key_lost| {
+                    let opening =
+                        history.ledger.find_record(&history.records, &SystemKey::Hold(hold.id.clone()), record.offset);
+                    if opening.is_some_and(|opening| history.ledger.counted_holds.contains(&opening.offset)) {
+                        expected.change_held(&hold.key, -(hold.amount as i64));
+                    }
                     expected.add_remainder(hold, hold.amount, is_key_lost);
                 },
             )?;
@@ -218,8 +238,10 @@ impl Checker {
             group,
             first_offset: record.offset,
             leadership: (generation, 0),
+            prefixes: history.get_prefixes(history.get_ledger_version(record.offset)),
             find_earlier_record,
             records: Vec::new(),
+            held_change: None,
         };
         let is_in_doubt = get_open_hold(record)
             .is_some_and(|hold| hold.id.ends_with(format!("/in-doubt/{}", record.offset).as_bytes()))
@@ -364,6 +386,9 @@ impl Checker {
     /// Requires that every debited credit has exactly one outcome, unless the repair of its channel was incomplete.
     pub fn check_drained_channels(&self) -> Result<(), Violation> {
         let groups = || 0..self.groups.len() as u32;
+        if !self.ledger.may_have_lost_keys {
+            groups().try_for_each(|group| self.get_history(group as usize).1.check_held_amounts())?;
+        }
         for (source, destination) in groups().flat_map(|source| groups().map(move |other| (source, other))) {
             if source == destination || self.ledger.incomplete_channels.contains(&(source, destination)) {
                 continue;

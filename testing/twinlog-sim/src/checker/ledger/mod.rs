@@ -1,4 +1,4 @@
-//! Checks transfers, holds and snapshots (X1 to X23 of `docs/internals/transfers.md`).
+//! Checks transfers, holds and snapshots (X1 to X29 of `docs/internals/transfers.md`).
 //!
 //! Every credit of the load has a header with a unique number, by which it is found at both ends of its channel.
 
@@ -9,6 +9,7 @@ mod replies;
 use std::collections::BTreeSet;
 
 use twinlog_consensus::Generation;
+use twinlog_proto::format::ClusterVersion;
 
 pub(super) use self::replies::Seal;
 
@@ -25,4 +26,13 @@ pub(super) struct LedgerChecks {
     rack_order: rack_order::RackOrder,
     /// Set once corruption may have made a key unreadable.
     may_have_lost_keys: bool,
+    /// Set if the cluster has started at format version 7, so that every credit names its payment.
+    requires_debits: bool,
+}
+
+impl LedgerChecks {
+    /// The cluster starts at `format_version`.
+    pub fn new(format_version: ClusterVersion) -> Self {
+        Self { requires_debits: format_version >= ClusterVersion::V7, ..Self::default() }
+    }
 }

@@ -28,6 +28,7 @@ import twinlog.v1.LogOuterClass.ListCursorsReply;
 import twinlog.v1.LogOuterClass.ListCursorsRequest;
 import twinlog.v1.LogOuterClass.ReadReply;
 import twinlog.v1.LogOuterClass.ReadRequest;
+import twinlog.v1.LogOuterClass.RequestOutcome;
 import twinlog.v1.LogOuterClass.ScanReply;
 import twinlog.v1.LogOuterClass.ScanRequest;
 import twinlog.v1.LogOuterClass.SubscribeRequest;
@@ -130,6 +131,30 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Snapshot> readSnapshot(ByteString keyPrefix) {
     return connection.submitCommand(commandTemplate.toBuilder().setReadSnapshot(keyPrefix), Completion::getSnapshot);
+  }
+
+  /**
+   * Lets only transfers within {@code prefix} change its keys, in every group. Repeat it after an error. With TLS, this
+   * needs the role {@code operator}.
+   */
+  public CompletableFuture<Void> declareLedger(ByteString prefix) {
+    return connection.submitCommand(commandTemplate.toBuilder().setDeclareLedger(prefix), completion -> null);
+  }
+
+  /** Makes the accounts with {@code prefix} ordinary keys again. With TLS, this needs the role {@code operator}. */
+  public CompletableFuture<Void> removeLedger(ByteString prefix) {
+    return connection.submitCommand(commandTemplate.toBuilder().setRemoveLedger(prefix), completion -> null);
+  }
+
+  /** Returns the ledgers that any group has declared. */
+  public CompletableFuture<List<Ledger>> listLedgers() {
+    return connection.submitCommand(commandTemplate.toBuilder().setListLedgers(true), Completion::getLedgersList);
+  }
+
+  /** Returns the result of {@code idempotencyKey}. It has no field if the key is unused so far or has expired. */
+  public CompletableFuture<RequestOutcome> getOutcome(int group, ByteString idempotencyKey) {
+    GetRequest.Builder request = GetRequest.newBuilder().setGroup(group).addIdempotencyKeys(idempotencyKey);
+    return submitCall(Call.newBuilder().setGet(request), reply -> reply.getGet().getOutcomes(0));
   }
 
   /** Returns the open holds of {@code group} whose ID starts with {@code idPrefix}. This scans the group. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import twinlog.v1.LogOuterClass.AccountChange;
+import twinlog.v1.LogOuterClass.AccountState;
 import twinlog.v1.LogOuterClass.AppendRequest;
 import twinlog.v1.LogOuterClass.BalanceChange;
 import twinlog.v1.LogOuterClass.Credit;
@@ -45,6 +47,21 @@ public final class Messages {
     return NewRecord.newBuilder().setKey(encodeText(key)).setAdd(change).build();
   }
 
+  /** Returns a record that opens an account in a ledger. No debit may leave less than {@code minimum}. */
+  public static NewRecord createAccountOpening(String key, long minimum) {
+    return createAccountChange(key, AccountChange.newBuilder().setCreate(true).setMinimum(minimum));
+  }
+
+  /** Returns a record that freezes, closes or reopens an account. */
+  public static NewRecord createStateChange(String key, AccountState state) {
+    return createAccountChange(key, AccountChange.newBuilder().setState(state));
+  }
+
+  /** Returns a record that sets the minimum of an account. */
+  public static NewRecord createMinimumChange(String key, long minimum) {
+    return createAccountChange(key, AccountChange.newBuilder().setMinimum(minimum));
+  }
+
   /** Returns an append that has one outcome for {@code idempotencyKey}, however often it is sent. */
   public static AppendRequest createAppend(String idempotencyKey, NewRecord... records) {
     return startAppend(idempotencyKey).addAllRecords(List.of(records)).build();
@@ -64,7 +81,7 @@ public final class Messages {
     return result.hasRecord() ? Long.parseLong(result.getRecord().getValue().toString(US_ASCII)) : 0;
   }
 
-  /** Returns a payer whose balance must not become negative. */
+  /** Returns a payer whose balance must not fall below its account's minimum, or without one below 0. */
   public static Payer createPayer(String key) {
     return Payer.newBuilder().setKey(encodeText(key)).build();
   }
@@ -104,6 +121,11 @@ public final class Messages {
     return createCapture(idempotencyKey, group, holdId);
   }
 
+  /** Returns {@code capture}, which may then exceed its hold by a debit of the hold's account. */
+  public static AppendRequest allowTopUp(AppendRequest capture) {
+    return capture.toBuilder().setTransfer(capture.getTransfer().toBuilder().setTopUp(true)).build();
+  }
+
   static long convertTimeout(Duration timeout) {
     return requirePositive("timeout in milliseconds", timeout.toMillis());
   }
@@ -113,6 +135,10 @@ public final class Messages {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least 1");
     }
     return value;
+  }
+
+  private static NewRecord createAccountChange(String key, AccountChange.Builder change) {
+    return NewRecord.newBuilder().setKey(encodeText(key)).setAccount(change).build();
   }
 
   private static AppendRequest.Builder startAppend(String idempotencyKey) {
