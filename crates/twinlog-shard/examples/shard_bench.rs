@@ -17,6 +17,8 @@ use twinlog_storage::JobClass;
 
 use crate::pair::{ShardPair, create_payment};
 
+const FEE_KEY: &str = "account-fee";
+
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 600_000)]
@@ -39,6 +41,9 @@ struct Arguments {
     /// Send transfers with a fee and a credit for any group instead of payments
     #[arg(long, conflicts_with = "blind")]
     transfers: bool,
+    /// Open the accounts in a declared ledger first
+    #[arg(long, requires = "transfers")]
+    ledger: bool,
 }
 
 thread_local!(static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) });
@@ -123,7 +128,7 @@ impl CallGenerator<'_> {
             api::Credit::new(format!("account-{payee_number:016}"), 9).with_group(payee_number % self.arguments.groups);
         api::AppendRequest::new_transfer(
             api::Payer::new_external(payer),
-            [payee, api::Credit::new("fee", 1).with_group(group)],
+            [payee, api::Credit::new(FEE_KEY, 1).with_group(group)],
         )
     }
 
@@ -134,9 +139,33 @@ impl CallGenerator<'_> {
     }
 }
 
+/// Declares the ledger `account-`, and opens every account.
+fn open_accounts(pair: &mut ShardPair, arguments: &Arguments) {
+    for group in 0..arguments.groups {
+        let change = Some(api::ledgers_request::Change::Add("account-".into()));
+        let numbers = (group..=arguments.accounts).step_by(arguments.groups as usize);
+        let keys = numbers.map(|number| format!("account-{number:016}")).chain([FEE_KEY.to_owned()]);
+        let records = Vec::from_iter(keys.map(|key| api::NewRecord::open_account(key, -1 << 30)));
+        let create_append = |records: &[_]| {
+            api::AppendRequest { group: Some(group), ..api::AppendRequest::new(records.to_vec()) }.into()
+        };
+        let declaration = api::LedgersRequest { group, change, ..Default::default() }.into();
+        for request in [declaration].into_iter().chain(records.chunks(1000).map(create_append)) {
+            pair.submit_calls(0, vec![api::Call { request: Some(request), ..Default::default() }]);
+            while pair.replies.is_empty() {
+                pair.run_for(Duration::from_millis(1));
+            }
+            assert!(pair.replies.drain(..).all(|reply| !matches!(reply.result, Some(Reply::Error(_)))));
+        }
+    }
+}
+
 fn main() {
     let arguments = Arguments::parse();
     let mut pair = ShardPair::start(arguments.groups);
+    if arguments.ledger {
+        open_accounts(&mut pair, &arguments);
+    }
     let mut generator = CallGenerator {
         arguments: &arguments,
         random: SmallRng::seed_from_u64(1),
