@@ -16,6 +16,7 @@ from support import log_pb2 as pb
 
 from check_backup import check_backup
 from check_ledger import LedgerChecker
+from check_payments import take_identities
 from model import (
     HOLD_ROWS,
     Refusal,
@@ -28,6 +29,7 @@ from model import (
     is_same_record,
     remove_leader_fields,
     remove_stub_fields,
+    violates_ledger,
 )
 
 TYPES = {
@@ -50,6 +52,10 @@ DECLINES = (
     "HOLD_EXISTS",
     "HOLD_NOT_OPEN",
     "HOLD_EXCEEDED",
+    "ACCOUNT_BLOCKED",
+    "ACCOUNT_NOT_FOUND",
+    "ACCOUNT_EXISTS",
+    "ACCOUNT_NOT_EMPTY",
 )
 END_KINDS = (
     "get",
@@ -68,6 +74,7 @@ STATUS_NAMES = {
     "DEADLINE_EXCEEDED": "DEADLINE_EXCEEDED",
     "DATA_LOSS": "DATA_DAMAGED",
     "OUT_OF_RANGE": "OFFSET_OUT_OF_RANGE",
+    "INVALID_ARGUMENT": "INVALID_ARGUMENT",
     "ABORTED": "SEQUENCE_GAP",
     "FAILED_PRECONDITION": " ".join(DECLINES)
     + " IDEMPOTENCY_MISMATCH GENERATION_MISMATCH RESULT_DISCARDED PRODUCER_EXPIRED HELD_BY_CURSOR",
@@ -75,6 +82,7 @@ STATUS_NAMES = {
 STATUS_BY_CODE = {code: status for status, codes in STATUS_NAMES.items() for code in codes.split()}
 INFINITY = float("inf")
 MAX_SALVAGE_ROW_COUNT = 250_000
+MAX_START_DELAY_S = 1  # From the start of a node's process until it measures time.
 LOG_DELAY_S = 0.25  # The longest time between an action of a node and its log line.
 LostRange = collections.namedtuple("LostRange", "start end may_have_unknown_keys")
 
@@ -116,7 +124,7 @@ def find_request_label(request):
 
 class Attempt:
     def __init__(self, kind, start, end, node, transport, request, is_error, result, session, status, timeout_s=None):
-        self.timeout_s = timeout_s
+        self.timeout_s, self.has_normalized_flags = timeout_s, False
         self.kind, self.start, self.end, self.node, self.transport, self.session, self.status = (
             kind,
             start,
@@ -130,16 +138,20 @@ class Attempt:
             TYPES[kind][0].FromString(request),
             (pb.Error if is_error else TYPES[kind][1]).FromString(result),
         )
+        self.identities = take_identities(self.result)
 
     def derive_fields(self):
         request = self.request
         self.code = pb.ErrorCode.Name(self.result.code)[11:] if isinstance(self.result, pb.Error) else None
         self.generation = self.result.header.generation
-        self.reported_outcome = self.code and self.result.outcome
-        self.has_wrong_flag = False
-        if self.code and self.result.logged_on_one_copy:  # Within its generation, it is as final as any other decline.
-            self.has_wrong_flag = self.result.logged or request.min_copies == 2 or self.code == "INSUFFICIENT_COPIES"
-            self.result.logged, self.result.outcome = True, pb.OUTCOME_NOT_APPLIED
+        # mutate.py derives the fields twice, and must not take the changed flags for those of the reply.
+        if not (self.code and self.result.logged_on_one_copy and self.has_normalized_flags):
+            self.reported_outcome, self.has_wrong_flag = self.code and self.result.outcome, False
+            if self.code and self.result.logged_on_one_copy:  # Within its generation, it is as final as any decline.
+                self.has_wrong_flag = (
+                    self.result.logged or request.min_copies == 2 or self.code == "INSUFFICIENT_COPIES"
+                )
+                self.result.logged, self.result.outcome, self.has_normalized_flags = True, pb.OUTCOME_NOT_APPLIED, True
         self.may_apply = not self.code or self.result.outcome == pb.OUTCOME_UNKNOWN
         if self.kind == "append":
             self.label = find_request_label(request)
@@ -330,7 +342,7 @@ class LogChecker:
     def list_examined_keys(self, request, offset):
         hold = self.get_latest(("hold", request.transfer.hold_id), offset) or pb.Record()
         return (
-            {record.key for record in request.records if record.HasField("add")}
+            {record.key for record in request.records if record.HasField("add") or record.HasField("account")}
             | {entry.key_absent or entry.key_version.key for entry in request.conditions}
             | {credit.key for credit in request.transfer.credits}
             | {request.transfer.payer.key, hold.system.hold.key}
@@ -655,7 +667,8 @@ class LogChecker:
         stored = hold and transaction.get_latest(("hold", hold.id))
         is_remote = record.HasField("source_group") and record.source_group != self.group
         if row is None and is_remote and record.delta > 0:
-            transaction.apply_credit(record.key, record.delta, record.headers, origin)
+            is_replay = self.checker.is_repair_time(record.timestamp)
+            transaction.apply_credit(record.key, record.delta, record.headers, origin, bypasses_rules=is_replay)
         elif row == "hold" and is_remote and not hold.deadline_ms:
             transaction.apply_credit(hold.key, hold.amount, hold.headers, origin)
             if (
@@ -996,7 +1009,7 @@ class LogChecker:
         lower, upper = self.start.get_lower(attempt.start), self.get_max_start(attempt.end)
         if options["last_records"] is not None:
             end = ends[0]
-            if offset < end - options["last_records"] and self.checker.has_rebooted_both_racks(attempt):
+            if offset < end - options["last_records"] and self.checker.has_unmeasured_downtime(attempt):
                 end = self.subtract_consumer_delay(attempt, end)
                 self.checker.counts["consumer_starts_after_reboots"] += 1
             index = bisect.bisect_right(self.boundaries, max(0, end - options["last_records"])) - 1
@@ -1676,16 +1689,26 @@ class HistoryChecker:
         self.events_by_kind = collections.defaultdict(list)
         for event in self.events:
             self.events_by_kind[event["kind"]].append(event)
+        finalizations = [event["end"] + 1 for event in self.list_events("finalize-upgrade", status=0)]
+        self.upgrade_time = min(finalizations, default=INFINITY) if self.list_events("release", is_old=True) else 0
+        self.upgrade_time_ms = self.upgrade_time and 1000 * (self.upgrade_time + self.settings["wall_offset_s"])
+        self.decline_offsets = collections.defaultdict(set)
         self.reboots = self.events_by_kind["reboot"]
 
-    def has_rebooted_both_racks(self, attempt):
-        """docs/known-issues.md: a consumer repeats up to its delay of earlier records if all replicas reboot before they answer."""
-        return {
-            node % 2
-            for event in self.reboots
-            if event["start"] < attempt.end and attempt.start < event.get("restarted", event["end"])
-            for node in event.get("silent_nodes", event.get("nodes"))
-        } == {0, 1}
+    def is_repair_time(self, timestamp):
+        at = timestamp / 1000 - self.settings["wall_offset_s"]
+        events = self.events_by_kind["recover"] + self.events_by_kind["repair"]
+        return any(event["start"] < at < event["end"] or self.clock_time < event["end"] for event in events)
+
+    def has_unmeasured_downtime(self, attempt):
+        """docs/known-issues.md: a consumer repeats up to its delay of earlier records if its group's leader reboots while the peer is down."""
+        events = [
+            event
+            for event in self.reboots + self.events_by_kind["kill"]
+            if event["start"] < attempt.end and attempt.start - MAX_START_DELAY_S < event.get("restarted", event["end"])
+        ]
+        racks = {node % 2 for event in events for node in event.get("silent_nodes", event.get("nodes"))}
+        return racks == {0, 1} and any(event["kind"] == "reboot" for event in events)
 
     def may_have_wrong_time(self, at):
         """G53: a clock step of one rack enters timestamps only after a reboot."""
@@ -1788,6 +1811,8 @@ class HistoryChecker:
         if code and code != "UNSPECIFIED":
             if (
                 code not in STATUS_BY_CODE
+                or code == "INVALID_ARGUMENT"
+                and not (attempt.kind == "append" and violates_ledger(attempt.request))
                 or code == "NOT_LEADER"
                 and not attempt.request.no_forward
                 or code == "DATA_DAMAGED"

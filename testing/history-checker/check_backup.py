@@ -6,6 +6,7 @@ from pathlib import Path
 import duckdb
 from support import log_pb2 as pb
 
+from check_payments import take_identity
 from model import HOLD_ROWS, get_row, get_state_key, is_deletion, is_same_record
 
 COLUMNS = "group_id, record_offset, kind, epoch_ms(timestamp), logical_time, key, value, delta, tombstone, source_group, hold_id, account, amount, idempotency_key"
@@ -56,7 +57,9 @@ def check_backup_rows(checker):
                 record.logical_time,
             ],
         )
-        if not row:
+        if offset in checker.decline_offsets[group]:
+            expected[0] = "decline"
+        elif not row:
             got += [key or b"", value or b"", delta, tombstone, source_group]
             expected += [
                 record.key,
@@ -96,6 +99,8 @@ def check_restored_group(checker, log, restored, part):
         bisect.bisect_right(log.logical_times, restored["until"]),
     )
     records, scanned = ([pb.Record.FromString(data) for data in part[field]] for field in ("records", "scanned"))
+    for record in records + scanned:
+        take_identity(record)
     if end_offset == log.known_end:
         return
     checker.counts["restored_records"] += len(records)

@@ -6,7 +6,8 @@ import re
 
 from support import log_pb2 as pb
 
-from model import BALANCE_PATTERN, get_row, is_same_record
+from check_payments import PaymentChecker
+from model import BALANCE_PATTERN, get_row, is_same_record, remove_stub_fields
 
 Outcome = collections.namedtuple("Outcome", "record key amount headers is_rejected")
 
@@ -29,7 +30,8 @@ class LedgerChecker:
     def __init__(self, checker):
         self.checker, self.logs, self.report, self.counts = checker, checker.logs, checker.report, checker.counts
         self.debits, self.outcomes = {}, collections.defaultdict(list)  # By (source group, sequence).
-        self.healthy_seconds = {}
+        self.healthy_seconds, self.reversed_offsets = {}, collections.defaultdict(set)
+        self.payment_checkers = {group: PaymentChecker(log) for group, log in self.logs.items()}
         self.end = next((summary for summary in checker.summaries if summary["kind"] == "finished"), None)
         self.is_restored = not checker.list_events("not_restored")
         self.is_complete = (
@@ -76,6 +78,7 @@ class LedgerChecker:
                         reversed_outcomes = [
                             entry for entry in outcomes if entry[0] == group and entry[1][2:4] == outcome[2:4]
                         ]
+                        self.reversed_offsets[group].update(entry[1].record.offset for entry in reversed_outcomes[-1:])
                         outcomes.remove(reversed_outcomes[-1]) if reversed_outcomes else self.report(
                             "wrong_reversal", f"group {group}: {format_message(record)}"
                         )
@@ -334,7 +337,7 @@ class LedgerChecker:
                 and (record := log.get_latest(key, end_offset, log.start.get_lower(snapshot["start"]))) is not None
             ]
             expected, got = (
-                {record.key: record for record in latest if record.key},
+                {record.key: remove_stub_fields(record) for record in latest if record.key},
                 {record.key: record for record in records},
             )
 
@@ -445,6 +448,10 @@ class LedgerChecker:
             self.check_consumer_delays,
         ):
             step()
+        for payments in self.payment_checkers.values():
+            payments.collect_identities()
+        for payments in self.payment_checkers.values():
+            payments.check_group(self)
         for summary in self.checker.summaries:
             if summary["kind"] == "snapshot":
                 self.check_snapshot(summary)

@@ -1,12 +1,22 @@
 """The episodes of run.py that aim faults at a second copy in transit: a paced catch-up, a rebuild or a tail."""
 
 import contextlib
+import itertools
 import time
 
 from support import wait_until
 
 SHORT_FAULTS = ["kill", "terminate", "pause", "reboot", "cut_node", "cut_link", "slow_disk", "stall_flush"]
-RELAY_FAULTS = ["stop_relay", "cut_relay", "cut_store", "cut_store", "cut_relay_store", "delay_relay"]
+RELAY_FAULTS = [
+    "stop_relay",
+    "cut_relay",
+    "cut_store",
+    "cut_store",
+    "cut_relay_store",
+    "delay_relay",
+    "split_store",
+    "split_store",
+]
 # A period of 2 s and the 0.5 s of docs/reference/witness.md#relays, with a margin.
 MAX_RELAY_ONLY_SERVICE_S = 3
 
@@ -53,7 +63,16 @@ class CopyEpisodes:
                     self.hold_rules(
                         "only_relay", [], duration_s - MAX_RELAY_ONLY_SERVICE_S, witnessless_nodes=list(nodes)
                     )
-        elif kind == "cut_relay_store":
+        elif kind == "split_store" and len(self.store_names) > 1:
+            # The nodes and relays reach only one process that is cut from the others, or all, which are cut from each other.
+            indexes = self.random.choice([[0], [1], [2], [0, 1, 2]])
+            others = [address for index, address in enumerate(self.witness_addresses) if index not in indexes]
+            rules = [(name, "links", {"remotes": others, **cut}) for name in node_names + relay_names if others]
+            for first, second in itertools.permutations(range(3), 2):
+                if first in indexes or second in indexes:
+                    rules.append((f"witness-{first}", "links", {"remotes": [self.witness_addresses[second]], **cut}))
+            self.hold_rules(kind, rules, duration_s, witnessless_nodes=list(nodes))
+        elif kind in ("cut_relay_store", "split_store"):
             rules = [(name, "links", store_rule) for name in node_names + relay_names]
             self.hold_rules(kind, rules, duration_s, witnessless_nodes=list(nodes))
         else:

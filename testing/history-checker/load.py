@@ -16,6 +16,8 @@ import twinlog_client
 from support import create_async_stub, grpc
 from support import log_pb2 as pb
 
+from model import LEDGER_PREFIX
+
 SETTINGS, OUTPUT_PATH = json.loads(sys.argv[1]), sys.argv[2]
 RANDOM = random.Random(SETTINGS["seed"])
 NODE_COUNT = len(SETTINGS["endpoints"])
@@ -28,7 +30,7 @@ CURSOR_NAMES = [
 ]  # Concurrent commits without rewind. "rewound" has one writer, and "archive" is a holding cursor.
 output_file, counter, stubs, batch_streams = open(OUTPUT_PATH, "wb"), itertools.count(1), [], {}
 deadline = time.monotonic() + SETTINGS["max_duration_s"]
-is_stopping = is_finished = False
+is_stopping = is_finished = has_accounts = False
 groups = []
 logging.getLogger("asyncio").setLevel(logging.CRITICAL)
 
@@ -221,6 +223,15 @@ def change_transfer_field(transfer):
         transfer.payer.minimum += 1
 
 
+def needs_accounts(request):
+    keys = [record.key for record in request.records] + [credit.key for credit in request.transfer.credits]
+    return (
+        request.transfer.top_up
+        or request.transfer.hold_id.startswith((b"h/l/", b"h/r/", b"rejected/")[: 3 * has_accounts])
+        or any(key.startswith(LEDGER_PREFIX) for key in keys + [request.transfer.payer.key])
+    )
+
+
 class BatchStream:
     def __init__(self, node):
         self.node, self.futures, self.queue = node, {}, asyncio.Queue()
@@ -276,9 +287,12 @@ class Group:
         start, status, transport = time.monotonic(), None, "batch" if draw_chance(0.7) else "unary"
         fits_client = (
             kind == "get"
-            and not (request.hold_ids or request.source_groups or request.destination_groups)
+            and not (
+                request.idempotency_keys or request.hold_ids or request.source_groups or request.destination_groups
+            )
             or kind == "append"
             and not request.producer_id
+            and not needs_accounts(request)
             and not any(record.expires and (record.tombstone or record.HasField("add")) for record in request.records)
         )
         if fits_client and draw_chance(0.3 if kind == "get" or request.idempotency_key else 0.6):
@@ -410,7 +424,12 @@ class Group:
         )
 
     def draw_account(self, is_conserved):
-        """Only transfers change the keys with the prefix t/, so their trial balance is 0. The keys t/c/N are closed and opened again."""
+        """Only transfers change the keys with the prefix t/, so their trial balance is 0. The keys t/c/N are closed and opened again.
+
+        is_conserved can also be LEDGER_PREFIX, which selects the accounts of the declared ledger.
+        """
+        if is_conserved == LEDGER_PREFIX:
+            return LEDGER_PREFIX + b"%d" % int(7 * RANDOM.random() ** 2)
         if not is_conserved:
             return self.draw_key()
         return (
@@ -430,13 +449,13 @@ class Group:
         transfer, label = request.transfer, b"%d" % next(counter)
         request.idempotency_key, request.credit_wait_ms = b"i/" + label, RANDOM.choice([0, 0, 0, 5, 100, 2000])
         if hold_id:
-            transfer.hold_id = hold_id
+            transfer.hold_id, transfer.top_up = hold_id, has_accounts and draw_chance(0.3)
         else:
             transfer.payer.key, transfer.payer.minimum = (
                 self.draw_account(is_conserved),
                 RANDOM.choice([0, -300, -(2**63), -(2**63)]),
             )
-        has_hold = draw_chance(0.15 if hold_id else 0.3)
+        has_hold = draw_chance(0.15 if hold_id else 0.3) and not transfer.hold_id.startswith(b"h/r/")
         credit_count = RANDOM.choice([0, 1, 1, 2] if hold_id or has_hold else [1, 1, 1, 2, 3, 8])
         for index in range(credit_count):
             destination = RANDOM.choice([self, RANDOM.choice(groups), RANDOM.choice(groups), RANDOM.choice(groups[:4])])
@@ -444,18 +463,19 @@ class Group:
             credit = transfer.credits.add(
                 group=destination.id, key=destination.draw_account(is_conserved), amount=min(amount, 2**59)
             )
-            if credit_count == 1 and not has_hold and draw_chance(0.004):
+            if credit_count == 1 and not has_hold and is_conserved != LEDGER_PREFIX and draw_chance(0.004):
                 credit.amount = 2**62 + RANDOM.randrange(100)
             credit.headers.add(key="credit", value=b"%s#%d" % (label, index))
             if credit.key.startswith(b"t/c/") and draw_chance(0.9) or draw_chance(0.1):
                 credit.require_existing = True
                 credit.headers.add(key="require_existing")  # A Hold does not have this flag of its rejected credit.
         if has_hold:
+            area = {False: b"a", True: b"t", LEDGER_PREFIX: b"r" if transfer.hold_id[:1] == b"r" else b"l"}[
+                is_conserved
+            ]
             name = b"%d" % RANDOM.randrange(5) if draw_chance(0.3) else b"u" + label
             transfer.new_hold.id = (
-                hold_id
-                if hold_id and hold_id.startswith(b"h/") and draw_chance(0.6)
-                else b"h/%s/%s" % (b"t" if is_conserved else b"a", name)
+                hold_id if hold_id and hold_id.startswith(b"h/") and draw_chance(0.6) else b"h/%s/%s" % (area, name)
             )
             transfer.new_hold.amount = RANDOM.randint(1, max(1, min(max_amount, 2**59) // (2 if hold_id else 1)))
             transfer.new_hold.timeout_ms = RANDOM.choice(
@@ -478,7 +498,33 @@ class Group:
             self.unresolved_transfers.pop(request.idempotency_key, None)
 
     async def send_transfer(self):
-        await self.submit_transfer(self.create_transfer(draw_chance(0.75)))
+        is_conserved = LEDGER_PREFIX if has_accounts and draw_chance(0.35) else draw_chance(0.75)
+        await self.submit_transfer(self.create_transfer(is_conserved))
+
+    async def change_account(self):
+        """Opens an account or changes its rules. A few requests would change the ledger in a way that it must refuse."""
+        if not has_accounts:
+            return
+        label, draw = b"%d" % next(counter), RANDOM.random()
+        request = pb.AppendRequest(group=self.id, idempotency_key=b"i/" + label, generation=self.draw_generation())
+        record = request.records.add(key=self.draw_account(LEDGER_PREFIX), headers=[pb.Header(key="id", value=label)])
+        if draw < 0.04:
+            record.add.delta = 5
+        elif draw < 0.08:
+            request = self.create_transfer(draw_chance(0.5) or LEDGER_PREFIX)
+            for key in (b"t/0", LEDGER_PREFIX + b"0"):
+                request.transfer.credits.add(
+                    group=self.id, key=key, amount=1, headers=[pb.Header(key="credit", value=label)]
+                )
+            del request.transfer.credits[:-8]
+        else:
+            record.account.create = draw < 0.4 and record.key < LEDGER_PREFIX + b"6"
+            if draw_chance(0.7):
+                record.account.state = RANDOM.choice([0] * 8 + [1, 2, 3] * (not record.account.create))
+            if draw_chance(0.4) or not record.account.HasField("state"):
+                record.account.minimum = RANDOM.choice([0, -500, 20, -(2**63), -(2**63)])
+            self.sent_requests.append(request)
+        await self.append_with_retries(request)
 
     async def send_capture(self):
         """Captures or voids a hold or a rejected credit, in 20% of the cases with two competing requests."""
@@ -520,7 +566,7 @@ class Group:
     async def send_history(self):
         request = pb.HistoryRequest(
             group=self.id,
-            key=self.draw_account(HAS_LEDGER and draw_chance(0.5)),
+            key=self.draw_account(HAS_LEDGER and RANDOM.choice([False, False, True, LEDGER_PREFIX])),
             max_changes=RANDOM.choice([0, 1, 3, 20, 1000]),
             from_time=self.draw_timestamp() * draw_chance(0.6),
             to_time=self.draw_timestamp() * draw_chance(0.4),
@@ -566,12 +612,14 @@ class Group:
         else:
             other_groups = [group.id for group in RANDOM.sample(groups, min(3, GROUP_COUNT)) if group is not self]
             hold_ids = [hold[0] for hold in self.holds[-4:]] + [b"h/t/%d" % RANDOM.randrange(5)]
+            requests = (self.sent_requests[-4:] + self.sent_requests[-400:][:2]) * has_accounts
             await self.send_call(
                 "get",
                 pb.GetRequest(
                     group=self.id,
-                    keys=[self.draw_account(True) for _ in range(3)],
+                    keys=[self.draw_account(RANDOM.choice([True, LEDGER_PREFIX])) for _ in range(3)],
                     hold_ids=hold_ids,
+                    idempotency_keys=[request.idempotency_key for request in requests if request.idempotency_key],
                     source_groups=other_groups,
                     destination_groups=other_groups,
                 ),
@@ -700,7 +748,7 @@ class Group:
             max_records=0 if is_final else RANDOM.choice([0, 10, 100, 400]),
             max_bytes=RANDOM.choice([0, 0, 20000]),
             allow_lost_keys=is_final or draw_chance(0.3),
-            only_balances=not is_final and draw_chance(0.5),
+            only_balances=has_accounts and not is_final and draw_chance(0.5),
         )
         request.scope = (
             pb.SCAN_SCOPE_SNAPSHOT
@@ -819,7 +867,8 @@ class Group:
                     self.timestamps.append(record.timestamp)
                     self.timestamp_offsets.append(record.offset)
                 if (hold := record.system.hold).id.startswith(b"rejected/") and draw_chance(0.7):
-                    self.holds.append((hold.id, hold.key.startswith(b"t/"), hold.amount))
+                    is_conserved = LEDGER_PREFIX if hold.key.startswith(LEDGER_PREFIX) else hold.key.startswith(b"t/")
+                    self.holds.append((hold.id, is_conserved, hold.amount))
             if (
                 SETTINGS["has_holding_cursor"]
                 and self.archive_cursor != self.archived
@@ -877,8 +926,9 @@ class Group:
             self.send_capture,
             self.close_account,
             self.send_ledger_read,
+            self.change_account,
         ]
-        weights += [5, 8] + [weight * HAS_LEDGER for weight in (40, 14, 2, 8)]
+        weights += [5, 8] + [weight * HAS_LEDGER for weight in (40, 14, 2, 8, 6)]
         await self.archive_page()
         archiver = asyncio.create_task(self.run_archiver())
         await asyncio.gather(
@@ -1069,7 +1119,7 @@ async def run_consumers(uses_client, durations_s):
 
 
 async def run_groups():
-    global is_stopping, is_finished, drain_time, client
+    global has_accounts, is_stopping, is_finished, drain_time, client
     client, sweeps = await twinlog_client.AsyncClient.connect(SETTINGS["endpoints"]), []
     stubs.extend(map(create_async_stub, SETTINGS["endpoints"]))
     groups.extend(map(Group, range(GROUP_COUNT)))
@@ -1087,6 +1137,7 @@ async def run_groups():
         and not tasks.done()
         and not consumers.done()
     ):
+        has_accounts = os.path.exists(OUTPUT_PATH + ".ledger")
         if os.path.exists(OUTPUT_PATH + ".sweep"):
             os.unlink(OUTPUT_PATH + ".sweep")
             sweeps += [asyncio.create_task(group.send_scan(is_final=True)) for group in groups]

@@ -6,6 +6,7 @@ from support import log_pb2 as pb
 
 BALANCE_PATTERN = re.compile(rb"-?\d+")
 HOLD_ROWS = ("hold", "closed_hold", "expired_hold")
+LEDGER_PREFIX = b"t/l/"  # run.py declares it before load.py uses it.
 
 
 class Refusal(Exception):
@@ -52,6 +53,9 @@ def remove_leader_fields(record):
 
 def remove_stub_fields(record):
     """Returns record without the fields that the Python client does not expose."""
+    if record.HasField("account"):
+        record = copy_record(record)
+        record.ClearField("account")
     if not record.HasField("system"):
         return record
     record, row = copy_record(record), get_row(record)
@@ -85,11 +89,20 @@ def requires_existing(headers):
     return not headers or any(header.key == "require_existing" for header in headers)
 
 
+def violates_ledger(request):
+    """Returns whether request would change a balance of the ledger other than by a transfer within it."""
+    keys = [credit.key for credit in request.transfer.credits] + [request.transfer.payer.key]
+    return len({key.startswith(LEDGER_PREFIX) for key in keys if key}) > 1 or any(
+        record.key.startswith(LEDGER_PREFIX) != record.HasField("account") for record in request.records
+    )
+
+
 class Transaction:
     """Builds the records of one append at offset, on the state that get_latest returns."""
 
     def __init__(self, group, offset, get_latest, generation, logged_records):
         self.generation, self.logged_records = generation, logged_records
+        self.accounts = {}  # The rules and held amounts that the next record of a key shows.
         self.group, self.offset, self.get_stored, self.records, self.written = group, offset, get_latest, [], {}
 
     def get_latest(self, key):
@@ -102,6 +115,40 @@ class Transaction:
         record = pb.Record(offset=self.get_next_offset(), **fields)
         self.written[get_state_key(record)] = None if is_deletion(record) else record
         self.records.append(record)
+
+    def get_account(self, key):
+        if key not in self.accounts:
+            self.accounts[key] = copy_record(self.get_latest(key) or pb.Record()).account
+        return self.accounts[key]
+
+    def accepts_credits(self, key):
+        return self.get_account(key).state in (pb.ACCOUNT_STATE_OPEN, pb.ACCOUNT_STATE_NO_DEBITS)
+
+    def change_account(self, new, index):
+        latest, account, change = self.get_latest(new.key), self.get_account(new.key), new.account
+        if change.create != (latest is None):
+            raise Refusal("ACCOUNT_EXISTS" if change.create else "ACCOUNT_NOT_FOUND", index)
+        if change.state == pb.ACCOUNT_STATE_CLOSED and latest is not None and (int(latest.value) or account.held):
+            raise Refusal("ACCOUNT_NOT_EMPTY", index)
+        if change.HasField("state"):
+            account.state = change.state
+        if change.HasField("minimum") or change.create:
+            account.minimum = change.minimum
+        self.change_balance(new.key, 0, headers=new.headers)
+
+    def debit_payer(self, key, amount, minimum):
+        if key.startswith(LEDGER_PREFIX):
+            account = self.get_account(key)
+            if self.get_latest(key) is None or account.state:
+                raise Refusal("ACCOUNT_BLOCKED" if account.state else "ACCOUNT_NOT_FOUND", None)
+            if account.HasField("minimum"):
+                minimum = max(minimum, account.minimum) if minimum else account.minimum
+        self.change_balance(key, -amount, minimum)
+
+    def count_hold(self, hold_id, key, amount):
+        """load.py gives the holds that take money from an account of the ledger the prefix h/l/."""
+        if hold_id.startswith(b"h/l/"):
+            self.get_account(key).held += amount
 
     def change_balance(self, key, delta, minimum=None, index=None, **fields):
         latest = self.get_latest(key)
@@ -117,13 +164,17 @@ class Transaction:
             value=b"%d" % balance,
             delta=delta,
             previous_offset=None if latest is None else latest.offset,
+            account=self.get_account(key) if self.get_account(key).ByteSize() else None,
             **fields,
         )
 
-    def apply_credit(self, key, amount, headers, origin=None, is_existing_required=None):
+    def apply_credit(self, key, amount, headers, origin=None, is_existing_required=None, bypasses_rules=False):
         """T13, T14, T19. origin is (source_group, sequence), or None for the remainder of a hold."""
         fields = dict(zip(("source_group", "sequence"), origin or ()))
         try:
+            if key.startswith(LEDGER_PREFIX) and not bypasses_rules:
+                if self.get_latest(key) is None or not self.accepts_credits(key):
+                    raise Refusal
             if self.get_latest(key) is not None or not (requires_existing(headers) if origin else is_existing_required):
                 return self.change_balance(key, amount, headers=headers, **fields)
         except Refusal:
@@ -144,11 +195,10 @@ class Transaction:
                 if get_row(self.logged_records[offset]) in HOLD_ROWS
             )
             parent = getattr(self.logged_records[offset].system, get_row(self.logged_records[offset]))
-            record = next(
-                earlier
-                for earlier in map(self.logged_records.get, reversed(range(offset)))
-                if earlier.system.hold == parent
-            )
+            earlier_records = map(self.logged_records.get, reversed(range(offset)))
+            # The record that has opened parent is missing only from a log that is reported as wrong.
+            if (record := next((each for each in earlier_records if each.system.hold == parent), None)) is None:
+                return True
         return bool(record.system.hold.deadline_ms) or requires_existing(record.system.hold.headers)
 
     def close_hold(self, hold, captured_amount, row="closed_hold"):
@@ -156,12 +206,16 @@ class Transaction:
             self.get_latest(("hold", hold.id))
         )
         self.add_record(system=pb.SystemRecord(**{row: hold}))
+        self.count_hold(hold.id, hold.key, -hold.amount)
+        if captured_amount > hold.amount:
+            return self.debit_payer(hold.key, captured_amount - hold.amount, 0)
         latest = self.get_latest(hold.key)
         # The history of a closed account shows the end of its hold.
         if latest is None and hold.deadline_ms:
             self.add_record(key=hold.key, tombstone=True)
         if captured_amount < hold.amount:
-            self.apply_credit(hold.key, hold.amount - captured_amount, hold.headers, None, is_existing_required)
+            remainder = hold.amount - captured_amount
+            self.apply_credit(hold.key, remainder, hold.headers, None, is_existing_required, bool(hold.deadline_ms))
         elif hold.deadline_ms and latest is not None and BALANCE_PATTERN.fullmatch(latest.value):
             self.change_balance(hold.key, 0)
 
@@ -175,8 +229,16 @@ class Transaction:
         if transfer.hold_id:
             if (record := self.get_latest(("hold", transfer.hold_id))) is None:
                 raise Refusal("HOLD_NOT_OPEN", None)
-            if debit > record.system.hold.amount:
+            hold = record.system.hold
+            if hold.key.startswith(LEDGER_PREFIX) and (
+                debit and self.get_account(hold.key).state
+                if hold.deadline_ms
+                else new_hold.id and not self.accepts_credits(hold.key)
+            ):
+                raise Refusal("ACCOUNT_BLOCKED", None)
+            if debit > hold.amount and not (transfer.top_up and hold.deadline_ms):
                 raise Refusal("HOLD_EXCEEDED", None)
+            self.count_hold(new_hold.id, hold.key, new_hold.amount)
             logged = self.logged_records.get(self.get_next_offset())
             if logged is not None and is_replacement(
                 record, logged
@@ -187,7 +249,8 @@ class Transaction:
             payer_key, headers = record.system.hold.key, record.system.hold.headers
         else:
             headers = ()
-            self.change_balance(payer_key := transfer.payer.key, -debit, transfer.payer.minimum)
+            self.count_hold(new_hold.id, transfer.payer.key, new_hold.amount)
+            self.debit_payer(payer_key := transfer.payer.key, debit, transfer.payer.minimum)
         if new_hold.id:
             self.add_record(
                 system=pb.SystemRecord(
@@ -217,7 +280,9 @@ class Transaction:
             if not is_met:
                 raise Refusal("CONDITION_FAILED", index)
         for index, new in enumerate(request.records):
-            if new.HasField("add"):
+            if new.HasField("account"):
+                self.change_account(new, index)
+            elif new.HasField("add"):
                 self.change_balance(
                     new.key,
                     new.add.delta,
@@ -232,6 +297,8 @@ class Transaction:
                 )
         if request.HasField("transfer"):
             self.apply_transfer(request.transfer)
+        if violates_ledger(request):
+            raise Refusal("INVALID_ARGUMENT", None)
         self.records[-1].last_in_append = True
 
 

@@ -482,7 +482,66 @@ MUTATIONS = [
         ),
     ),
 ]
+
+
+def change_identity(change, condition):
+    """Replaces the payment and the debit of one record with the result of change, in every reply that has it."""
+
+    def is_match(entry):
+        return entry[0] > 9 and condition(*entry[1:])
+
+    read = select_attempt("read", None, lambda attempt: any(map(is_match, attempt.identities)))
+    offset, *identity = next(filter(is_match, read.identities))
+    entry = (offset, *change(*identity))
+    for attempt in attempts:
+        if attempt.request.group == read.request.group:
+            attempt.identities = [entry if other[0] == offset else other for other in attempt.identities]
+
+
+def is_applied_payment(payment, _):
+    return payment and not payment.decline
+
+
+def is_declined_payment(payment, _):
+    return payment and payment.decline == pb.ERROR_CODE_OVERDRAFT
+
+
+def has_outcome(attempt):
+    return any(outcome.HasField("first_offset") for outcome in attempt.result.outcomes)
+
+
+def clear_outcomes():
+    for attempt in attempts:
+        for outcome in getattr(attempt.result, "outcomes", ()):
+            outcome.Clear()
+
+
+def shift_outcomes():
+    for outcome in select_attempt("get", None, has_outcome).result.outcomes:
+        outcome.first_offset += 1
+
+
 LEDGER_MUTATIONS = [
+    ("wrong_payment", lambda: change_identity(lambda _, debit: (None, debit), is_applied_payment)),
+    ("wrong_payment", lambda: change_identity(lambda _, debit: (pb.Payment(amount=1), debit), is_applied_payment)),
+    ("missing_decline_event", lambda: change_identity(lambda _, debit: (None, debit), is_declined_payment)),
+    (
+        "wrong_decline_event",
+        lambda: change_identity(
+            lambda payment, _: (pb.Payment(reference=payment.reference, decline=payment.decline), None),
+            is_declined_payment,
+        ),
+    ),
+    ("wrong_debit", lambda: change_identity(lambda *_: (None, None), lambda payment, debit: debit and not payment)),
+    ("wrong_outcome", clear_outcomes),
+    ("wrong_outcome", shift_outcomes),
+    (
+        "wrong_result",
+        lambda: change_logged_record(
+            lambda record: set_fields(record.account, held=increment),
+            lambda record: record.account.held and record.delta < 0 and not record.HasField("source_group"),
+        ),
+    ),
     (
         "wrong_transfer_reply",
         lambda: set_fields(
@@ -665,6 +724,8 @@ LEDGER_MUTATIONS = [
             lambda attempt: (
                 attempt.start > attempts[0].start + 9
                 and not attempt.status["has_position"]
+                and attempt.status["last_records"] is not None
+                and attempt.result.next_offset - len(attempt.result.records) > attempt.result.start_offset + 200
                 and attempt is next(other for other in attempts if other.session == attempt.session)
             ),
         ).status.update(last_records=10**6, cursor=""),

@@ -19,6 +19,7 @@ from support import TWINLOG, ProcessCluster, create_stub, find_binary, get_error
 
 from bypass_episodes import BypassEpisodes
 from copy_episodes import RELAY_FAULTS, CopyEpisodes
+from model import LEDGER_PREFIX
 
 SEED, DURATION_S, EPISODES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
 RANDOM, SCRIPT_DIRECTORY = random.Random(SEED), Path(__file__).parent
@@ -264,6 +265,12 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
         time.sleep(1)
         self.require_settled()
 
+    def declare_ledger(self):
+        """load.py uses accounts and the other requests of format version 7 from here on."""
+        result = self.run_command("ledger", "add", LEDGER_PREFIX.decode())
+        assert not result.returncode, result.stderr
+        (self.directory / "history.pickle.ledger").touch()
+
     def run_upgrade(self):
         """Upgrades from $TWINLOG_0_6 with a step back and with faults, and finalizes. Later episodes run `chaos`."""
         if not self.old_names:
@@ -292,6 +299,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
         assert wait_until(lambda: self.get_status().get("format_version") == 7, 20), "format_version is not 7"
         print("finalized:", " ".join(result.stdout.split())[:200])
         self.require_settled()
+        self.declare_ledger()
         self.run_faults(["kill", "cut_racks", "reboot", "reboot_all", "move_group"], 8, max_duration_s=3)
 
     def restart_exited(self):
@@ -311,12 +319,13 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
                     self.start_named(name)
 
     def apply_rules(self):
-        """Writes the fault files, and returns whether every node and relay has confirmed them."""
+        """Writes the fault files, and returns whether every process has confirmed them."""
         with self.lock:
             sequence = time.time_ns() // 1000
             names = [f"node-{node}" for node in self.node_ids]
             names += [f"relay-{index}" for index in range(len(self.relay_addresses))]
-            for name in names + [f"witness-{index}" for index in range(3)]:
+            names += STORE_NAMES * (STORE == "cas")
+            for name in names:
                 faults = {"sequence": sequence, "links": [], "disk": {}, "witness": {}}
                 for rule_name, section, value in itertools.chain(*self.rules.values()):
                     if rule_name == name and section in ("disk", "witness"):
@@ -1594,6 +1603,8 @@ def run_history():
             f"{settings['window_s']}s",
             "--yes",
         )
+        if not cluster.old_names:
+            cluster.declare_ledger()
         stop_event = threading.Event()
         log_watcher = threading.Thread(target=cluster.watch_logs, args=[stop_event])
         log_watcher.start()
