@@ -4,19 +4,18 @@ use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
-/// Unused time that later sends may make up for, since timers fire late.
-const MAX_BURST: Duration = Duration::from_millis(2);
-
 /// A send may start while the balance is not negative, and may exceed it.
 pub(super) struct ByteBudget {
     bytes_per_second: f64,
+    /// Unused time that later sends may make up for, since timers fire late.
+    max_burst: Duration,
     balance_bytes: f64,
     updated_at: MonotonicTime,
 }
 
 impl ByteBudget {
-    pub fn new(bytes_per_second: f64) -> Self {
-        Self { bytes_per_second, balance_bytes: 0.0, updated_at: MonotonicTime(0) }
+    pub fn new(bytes_per_second: f64, max_burst: Duration) -> Self {
+        Self { bytes_per_second, max_burst, balance_bytes: 0.0, updated_at: MonotonicTime(0) }
     }
 
     pub fn get_rate(&self) -> f64 {
@@ -48,7 +47,7 @@ impl ByteBudget {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         self.raise_balance(
             elapsed.as_secs_f64() * self.bytes_per_second,
-            MAX_BURST.as_secs_f64() * self.bytes_per_second,
+            self.max_burst.as_secs_f64() * self.bytes_per_second,
         );
     }
 

@@ -5,6 +5,7 @@
 
 mod backfill_queue;
 mod budget;
+mod entry_rounds;
 mod fragments;
 mod peer_queue;
 mod rack_link;
@@ -20,8 +21,9 @@ use twinlog_storage::ReadId;
 
 use self::backfill_queue::BackfillQueue;
 use self::budget::ByteBudget;
+use self::entry_rounds::{LinkProgress, MAX_REFUND_BYTES};
 pub(crate) use self::peer_queue::Priority;
-use self::peer_queue::{MAX_REFUND_BYTES, PeerQueue, Task, TaskKind};
+use self::peer_queue::{PeerQueue, Task, TaskKind};
 use self::rack_link::RackLinkPacer;
 use self::running_transfers::{RunningTransfers, classify_transfer};
 use crate::config::ShardConfig;
@@ -30,6 +32,8 @@ use crate::peers::PeerTable;
 
 /// The most disk reads for catch-up in flight.
 const MAX_ENTRY_READ_COUNT: usize = 16;
+/// A saturated loop, whose iterations take this long, still gets the whole rate of entries.
+const MAX_ENTRY_BURST: Duration = Duration::from_millis(20);
 /// A bulk message up to this size is a request or a short answer, which need not wait for the budget.
 const MAX_UNPACED_MESSAGE_BYTES: usize = 128;
 /// The state of a peer is dropped after this time without a send.
@@ -71,6 +75,16 @@ enum Step {
     SendBulkFrame,
 }
 
+/// Returns `None` unless `node_id` is healthy.
+fn find_link_progress(peers: &PeerTable, node_id: NodeId) -> Option<LinkProgress> {
+    let link = peers.get_healthy_link(node_id)?;
+    Some(LinkProgress {
+        id: link.id,
+        sent_bytes: link.get_sent_bytes(),
+        acknowledged_bytes: link.get_acknowledged_bytes(),
+    })
+}
+
 pub(crate) struct CatchUpScheduler {
     peers: BTreeMap<NodeId, PeerQueue>,
     /// The peers of the last send and of the last probe. Those after them go first.
@@ -90,7 +104,7 @@ impl CatchUpScheduler {
             peers: BTreeMap::new(),
             last_node_ids: Default::default(),
             prefers_entries: false,
-            entry_budget: ByteBudget::new(config.catch_up_bytes_per_second as f64),
+            entry_budget: ByteBudget::new(config.catch_up_bytes_per_second as f64, MAX_ENTRY_BURST),
             rack_link: RackLinkPacer::default(),
             transfers: RunningTransfers::default(),
             entry_reads: BTreeMap::new(),
@@ -137,7 +151,7 @@ impl CatchUpScheduler {
     pub fn refund_bytes(&mut self, now: MonotonicTime, node_id: NodeId, byte_count: usize, needs_entries: bool) {
         let Some(peer) = self.peers.get_mut(&node_id) else { return };
         if needs_entries {
-            peer.refund_bytes(byte_count);
+            peer.rounds.refund_bytes(byte_count);
             self.entry_budget.refund_bytes(now, byte_count, MAX_REFUND_BYTES);
         }
         if peer.is_paced {
@@ -170,7 +184,8 @@ impl CatchUpScheduler {
                 }
                 Step::SendEntries(Task { group_id, follower, .. }) => {
                     let link_bytes = if peer.is_paced { self.rack_link.get_send_bytes(now) } else { usize::MAX };
-                    return Some(Grant::Entries { group_id, follower, max_bytes: peer.open_round().min(link_bytes) });
+                    let round_bytes = peer.rounds.open_round(now, find_link_progress(peers, node_id)?);
+                    return Some(Grant::Entries { group_id, follower, max_bytes: round_bytes.min(link_bytes) });
                 }
                 Step::SendBulkFrame => {
                     peer.bulk_queue.set_link(peers.find_link_id(node_id, ConnectionKind::Bulk));
@@ -196,7 +211,7 @@ impl CatchUpScheduler {
     /// Charges `byte_count` bytes of entries that were just sent to `node_id`.
     pub fn record_entries(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, byte_count: usize) {
         if let Some(peer) = self.peers.get_mut(&node_id) {
-            peer.extend_round(now, peers.get_healthy_link(node_id), byte_count);
+            peer.rounds.record_send(find_link_progress(peers, node_id), byte_count);
         }
         self.prefers_entries = false;
         self.entry_budget.charge_bytes(now, byte_count);
@@ -298,10 +313,10 @@ impl CatchUpScheduler {
         peer: &PeerQueue,
         peers: &PeerTable,
     ) -> impl Iterator<Item = (MonotonicTime, Step)> {
-        let link = peers.get_healthy_link(node_id);
+        let link = find_link_progress(peers, node_id);
         let link_time = if peer.is_paced { self.rack_link.get_ready_time() } else { MonotonicTime(0) };
         let task = peer.get_tasks(TaskKind::Entries).first().filter(|_| self.entry_reads.len() < MAX_ENTRY_READ_COUNT);
-        let entries = task.zip(link.and_then(|link| peer.get_round_time(link))).map(|(task, round_time)| {
+        let entries = task.zip(link.and_then(|link| peer.rounds.get_ready_time(link))).map(|(task, round_time)| {
             (round_time.max(link_time).max(self.entry_budget.get_ready_time()), Step::SendEntries(*task))
         });
         let bulk_frame = (!peer.bulk_queue.is_empty()).then_some((link_time, Step::SendBulkFrame));

@@ -17,6 +17,7 @@ const MAX_BYTES_PER_SECOND: f64 = 10e9;
 /// One send occupies the node's share of the link for this long, and has at least `MIN_SEND_BYTES`.
 const SEND_DURATION: Duration = Duration::from_millis(1);
 const MIN_SEND_BYTES: usize = 2 << 10;
+const MAX_BURST: Duration = Duration::from_millis(2);
 /// Covers the writes of one long loop iteration.
 const MAX_REFUNDED_BYTES: usize = 32 << 10;
 
@@ -97,7 +98,7 @@ pub(super) struct RackLinkPacer {
 impl Default for RackLinkPacer {
     fn default() -> Self {
         Self {
-            budget: ByteBudget::new(INITIAL_BYTES_PER_SECOND),
+            budget: ByteBudget::new(INITIAL_BYTES_PER_SECOND, MAX_BURST),
             last_send_at: MonotonicTime(0),
             next_probe_at: MonotonicTime(0),
             is_rate_limiting: false,

@@ -31,7 +31,6 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The nodes run this long before the load, so that their start has no effect on it.
 const IDLE_DURATION: Duration = Duration::from_millis(1500);
 const WARM_UP_DURATION: Duration = Duration::from_millis(300);
-const HEALTHY_DURATION: Duration = Duration::from_millis(500);
 /// The takeover phase lasts a second, or until this long after the last fence.
 const MIN_SETTLING_DURATION: Duration = Duration::from_millis(500);
 const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -101,6 +100,9 @@ pub struct BenchmarkOptions {
     /// The rack in which the fault strikes
     #[arg(long, value_enum, default_value_t = BenchmarkRack::A)]
     pub rack: BenchmarkRack,
+    /// For how long the load runs before the fault. A backlog that is less than half of a memtable is sent as entries
+    #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
+    pub healthy_ms: u64,
     /// For how long the fault continues after the takeover
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub one_copy_ms: u64,
@@ -234,7 +236,7 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
     simulation.benchmark_rate = Some(options.rate.into());
     simulation.schedule(Duration::ZERO, Event::CreateBenchmarkCall);
     simulation.run_for(WARM_UP_DURATION)?;
-    let healthy = simulation.run_phase(|simulation| simulation.run_for(HEALTHY_DURATION))?;
+    let healthy = simulation.run_phase(|simulation| simulation.run_for(Duration::from_millis(options.healthy_ms)))?;
 
     let (fault_start_time, failing_node_ids) = (simulation.now, options.list_failing_node_ids());
     let affected_groups: Vec<u32> = (0..)

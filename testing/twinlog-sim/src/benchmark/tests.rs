@@ -133,3 +133,14 @@ fn catch_up_fills_a_limited_link_and_keeps_its_commits_fast() {
     assert!(report.link_utilization >= Some(0.7));
     assert!(report.catch_up.latencies.p99 <= 2 * report.healthy.latencies.p99);
 }
+
+#[test]
+fn busy_group_on_saturated_machines_catches_up_within_a_second() {
+    for load_argument in ["", "--transfers"] {
+        let report = run_checked_benchmark(
+            "--nodes 8 --groups 50 --rate 3000 --hot-key-percent 50 --clients 2 --iteration-us 3000 --starved-nodes 1",
+            &format!("--healthy-ms 2000 --skip-checks {load_argument}"),
+        );
+        assert!(report.catch_up.duration.as_millis() < 1000);
+    }
+}
