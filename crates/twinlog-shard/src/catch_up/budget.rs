@@ -29,7 +29,16 @@ impl ByteBudget {
 
     /// Returns when the next send may start.
     pub fn get_ready_time(&self) -> MonotonicTime {
-        self.updated_at + Duration::from_secs_f64((-self.balance_bytes).max(0.0) / self.bytes_per_second)
+        self.updated_at + self.get_debt_duration()
+    }
+
+    pub fn get_debt_duration(&self) -> Duration {
+        Duration::from_secs_f64((-self.balance_bytes).max(0.0) / self.bytes_per_second)
+    }
+
+    /// Returns 0 for a debt.
+    pub fn get_balance_bytes(&self) -> usize {
+        self.balance_bytes as usize
     }
 
     pub fn charge_bytes(&mut self, now: MonotonicTime, byte_count: usize) {

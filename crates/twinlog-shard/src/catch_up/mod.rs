@@ -8,6 +8,7 @@ mod budget;
 mod entry_rounds;
 mod fragments;
 mod peer_queue;
+mod probes;
 mod rack_link;
 mod running_transfers;
 
@@ -224,7 +225,7 @@ impl CatchUpScheduler {
             self.get_peer(route);
             self.rack_link.get_send_bytes(now);
             self.record_send(now, route.node_id, byte_count);
-            self.backfills.delay_next_part(now, self.rack_link.get_ready_time().duration_since(now));
+            self.backfills.delay_next_part(now, self.rack_link.get_budget_time().duration_since(now));
         }
     }
 
@@ -243,8 +244,7 @@ impl CatchUpScheduler {
     ) {
         if let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.probed_link_id.is_some()) {
             peer.probed_link_id = None;
-            let delay = peer.base_delay.measure_delay(now, received_at.0.wrapping_sub(sent_at.0) as i64);
-            self.rack_link.handle_delay(now, sent_at, delay);
+            self.rack_link.handle_echo(now, sent_at, peer.transit_times.measure_delay(now, sent_at, received_at));
         }
     }
 
@@ -314,12 +314,13 @@ impl CatchUpScheduler {
         peers: &PeerTable,
     ) -> impl Iterator<Item = (MonotonicTime, Step)> {
         let link = find_link_progress(peers, node_id);
-        let link_time = if peer.is_paced { self.rack_link.get_ready_time() } else { MonotonicTime(0) };
+        let link_time = if peer.is_paced { self.rack_link.find_send_time() } else { Some(MonotonicTime(0)) };
         let task = peer.get_tasks(TaskKind::Entries).first().filter(|_| self.entry_reads.len() < MAX_ENTRY_READ_COUNT);
-        let entries = task.zip(link.and_then(|link| peer.rounds.get_ready_time(link))).map(|(task, round_time)| {
+        let task = task.zip(link.and_then(|link| peer.rounds.get_ready_time(link)));
+        let entries = task.zip(link_time).map(|((task, round_time), link_time)| {
             (round_time.max(link_time).max(self.entry_budget.get_ready_time()), Step::SendEntries(*task))
         });
-        let bulk_frame = (!peer.bulk_queue.is_empty()).then_some((link_time, Step::SendBulkFrame));
+        let bulk_frame = link_time.filter(|_| !peer.bulk_queue.is_empty()).map(|time| (time, Step::SendBulkFrame));
         let transfer = [TaskKind::LargeTransfer, TaskKind::SmallTransfer].into_iter().find_map(|kind| {
             let mut tasks = self.transfers.has_capacity(kind).then(|| peer.get_tasks(kind).iter())?;
             // Storage runs one transfer per group, so a group's peer and its learner alternate.
@@ -327,9 +328,9 @@ impl CatchUpScheduler {
             Some((MonotonicTime(0), Step::StartTransfer(kind, *task)))
         });
         let is_active = peer.has_unprobed_send
-            || entries.is_some()
-            || bulk_frame.is_some()
-            || link_time > self.rack_link.get_probe_time();
+            || task.is_some()
+            || !peer.bulk_queue.is_empty()
+            || self.rack_link.get_budget_time() > self.rack_link.get_probe_time();
         // A suspected peer is probed too. Its chunks continue, and their queue may be the cause of the suspicion.
         let link_id = peers.find_link_id(node_id, ConnectionKind::Replication);
         let can_probe = peer.is_paced && is_active && link_id.is_some() && link_id != peer.probed_link_id;

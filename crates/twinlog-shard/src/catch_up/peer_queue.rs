@@ -7,7 +7,7 @@ use twinlog_consensus::{GroupId, MonotonicTime, ReplicaId};
 
 use super::entry_rounds::EntryRounds;
 use super::fragments::{BulkQueue, Reassembly};
-use super::rack_link::BaseDelay;
+use super::probes::TransitTimes;
 use crate::interface::LinkId;
 
 /// What a follower waits for. A short outage must not wait for a rebuild that takes hours, so each kind has its own limit.
@@ -43,7 +43,7 @@ pub(super) struct PeerQueue {
     pub reassembly: Reassembly,
     /// Whether the sends to this peer use the budget of the rack link.
     pub is_paced: bool,
-    pub base_delay: BaseDelay,
+    pub transit_times: TransitTimes,
     /// The connection on which a probe is in flight.
     pub probed_link_id: Option<LinkId>,
     pub last_send_at: MonotonicTime,
