@@ -139,17 +139,6 @@ fn busy_group_on_saturated_machines_catches_up_within_a_second() {
     for load_argument in ["", "--transfers"] {
         let report = run_checked_benchmark(
             "--nodes 8 --groups 50 --rate 3000 --hot-key-percent 50 --clients 2 --iteration-us 3000 --starved-nodes 1",
-            &format!("--healthy-ms 2000 --skip-checks {load_argument}"),
-        );
-        assert!(report.catch_up.duration.as_millis() < 1000);
-    }
-}
-
-#[test]
-fn busy_group_on_saturated_machines_catches_up_within_a_second() {
-    for load_argument in ["", "--transfers"] {
-        let report = run_checked_benchmark(
-            "--nodes 8 --groups 50 --rate 3000 --hot-key-percent 50 --clients 2 --iteration-us 3000 --starved-nodes 1",
             &format!("--healthy-ms 3000 --one-copy-ms 1500 --skip-checks {load_argument}"),
         );
         assert!(report.catch_up.duration.as_millis() < 1000);
