@@ -35,6 +35,8 @@ pub(crate) struct BackfillQueue {
     phase: BackfillPhase,
     /// When the next part may start.
     next_part_at: MonotonicTime,
+    /// When the rack link allows that, after a part that has crossed it.
+    link_ready_at: MonotonicTime,
     sent_at: MonotonicTime,
     failure_count: u32,
 }
@@ -53,7 +55,7 @@ impl BackfillQueue {
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         match self.phase {
-            BackfillPhase::Idle => (!self.group_ids.is_empty()).then_some(self.next_part_at),
+            BackfillPhase::Idle => (!self.group_ids.is_empty()).then_some(self.next_part_at.max(self.link_ready_at)),
             BackfillPhase::Reading(_) => None,
             BackfillPhase::Sent { .. } => Some(self.sent_at + ACKNOWLEDGEMENT_TIMEOUT),
         }
@@ -86,6 +88,15 @@ impl BackfillQueue {
     /// Delays the next part by at least `duration`.
     pub fn delay_next_part(&mut self, now: MonotonicTime, duration: Duration) {
         self.next_part_at = self.next_part_at.max(now + duration);
+    }
+
+    pub fn await_rack_link(&mut self, ready_at: MonotonicTime) {
+        self.link_ready_at = ready_at;
+    }
+
+    /// Ends that wait at `ready_at`, if the link's rate has grown meanwhile.
+    pub fn shorten_link_wait(&mut self, ready_at: MonotonicTime) {
+        self.link_ready_at = self.link_ready_at.min(ready_at);
     }
 
     pub fn await_base(&mut self, now: MonotonicTime, base_index: LogIndex) {

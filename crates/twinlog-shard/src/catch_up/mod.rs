@@ -37,6 +37,8 @@ const MAX_ENTRY_READ_COUNT: usize = 16;
 const MAX_ENTRY_BURST: Duration = Duration::from_millis(20);
 /// A bulk message up to this size is a request or a short answer, which need not wait for the budget.
 const MAX_UNPACED_MESSAGE_BYTES: usize = 128;
+/// A probe is repeated after this time, because the sends wait for an echo.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The state of a peer is dropped after this time without a send.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(4);
 
@@ -160,6 +162,11 @@ impl CatchUpScheduler {
         }
     }
 
+    /// Lets entries that their follower only holds, and does not write to its WAL, pass at four times the rate of entries.
+    pub fn discount_held_entries(&mut self, now: MonotonicTime, byte_count: usize) {
+        self.entry_budget.refund_bytes(now, byte_count / 4 * 3, MAX_REFUND_BYTES);
+    }
+
     pub fn get_next_deadline(&self, peers: &PeerTable) -> Option<MonotonicTime> {
         let steps = self.peers.iter().flat_map(|(node_id, peer)| self.list_steps(*node_id, peer, peers));
         steps.map(|(time, _)| time).chain(self.backfills.get_next_deadline()).min()
@@ -172,8 +179,8 @@ impl CatchUpScheduler {
             let peer = self.peers.get_mut(&node_id)?;
             match step {
                 Step::Probe => {
-                    (peer.probed_link_id, peer.has_unprobed_send) =
-                        (peers.find_link_id(node_id, ConnectionKind::Replication), false);
+                    let link_id = peers.find_link_id(node_id, ConnectionKind::Replication);
+                    (peer.probe, peer.has_unprobed_send) = (link_id.map(|link_id| (link_id, now)), false);
                     self.last_node_ids[1] = node_id;
                     self.rack_link.record_probe(now);
                     return Some(Grant::DelayProbe { node_id });
@@ -225,7 +232,7 @@ impl CatchUpScheduler {
             self.get_peer(route);
             self.rack_link.get_send_bytes(now);
             self.record_send(now, route.node_id, byte_count);
-            self.backfills.delay_next_part(now, self.rack_link.get_budget_time().duration_since(now));
+            self.backfills.await_rack_link(self.rack_link.get_budget_time());
         }
     }
 
@@ -242,9 +249,10 @@ impl CatchUpScheduler {
         sent_at: MonotonicTime,
         received_at: MonotonicTime,
     ) {
-        if let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.probed_link_id.is_some()) {
-            peer.probed_link_id = None;
+        if let Some(peer) = self.peers.get_mut(&node_id) {
+            peer.probe.take_if(|(_, time)| *time == sent_at);
             self.rack_link.handle_echo(now, sent_at, peer.transit_times.measure_delay(now, sent_at, received_at));
+            self.backfills.shorten_link_wait(self.rack_link.get_budget_time());
         }
     }
 
@@ -333,9 +341,10 @@ impl CatchUpScheduler {
             || self.rack_link.get_budget_time() > self.rack_link.get_probe_time();
         // A suspected peer is probed too. Its chunks continue, and their queue may be the cause of the suspicion.
         let link_id = peers.find_link_id(node_id, ConnectionKind::Replication);
-        let can_probe = peer.is_paced && is_active && link_id.is_some() && link_id != peer.probed_link_id;
-        [can_probe.then(|| (self.rack_link.get_probe_time(), Step::Probe)), transfer, entries, bulk_frame]
-            .into_iter()
-            .flatten()
+        let probe = link_id.filter(|_| peer.is_paced && is_active).map(|link_id| {
+            let timeout_time = peer.probe.filter(|(id, _)| *id == link_id).map(|(_, sent_at)| sent_at + PROBE_TIMEOUT);
+            (self.rack_link.get_probe_time().max(timeout_time.unwrap_or_default()), Step::Probe)
+        });
+        [probe, transfer, entries, bulk_frame].into_iter().flatten()
     }
 }

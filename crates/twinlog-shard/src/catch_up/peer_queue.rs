@@ -44,8 +44,8 @@ pub(super) struct PeerQueue {
     /// Whether the sends to this peer use the budget of the rack link.
     pub is_paced: bool,
     pub transit_times: TransitTimes,
-    /// The connection on which a probe is in flight.
-    pub probed_link_id: Option<LinkId>,
+    /// The connection on which a probe is in flight, and when that was sent.
+    pub probe: Option<(LinkId, MonotonicTime)>,
     pub last_send_at: MonotonicTime,
     /// Set from a send until the next probe.
     pub has_unprobed_send: bool,

@@ -14,8 +14,8 @@ use twinlog_consensus::MonotonicTime;
 use super::budget::ByteBudget;
 use super::probes::{DelaySample, RecentMinimum};
 
-/// 1,000 senders start with 512 Mbit/s together.
-const INITIAL_BYTES_PER_SECOND: f64 = 64e3;
+/// 1,000 senders start with 1 Gbit/s together.
+const INITIAL_BYTES_PER_SECOND: f64 = 128e3;
 /// Keeps the timeouts of a transfer from expiring. 1,000 senders then use 128 Mbit/s.
 const MIN_BYTES_PER_SECOND: f64 = 16e3;
 const MAX_BYTES_PER_SECOND: f64 = 10e9;
