@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use super::latency::LatencyRecorder;
 use crate::history::{FaultRecord, History, Operation, OperationKind, Outcome, Stream, StreamRole};
+use crate::workload::FaultKind;
 
 /// The kinds of the mix, in the order of [`Totals::kinds`].
 pub(super) const KIND_NAMES: [&str; 7] = ["append", "transfer", "get", "read", "payment", "remote_transfer", "hold"];
@@ -118,7 +119,10 @@ impl Phases {
             let failover_end = stall.end_us.max(start).min(end);
             [(1, end..record.restored_us.unwrap_or(u64::MAX)), (2, failover_end..end), (3, start..failover_end)]
         };
-        Self(history.faults.iter().zip(stalls).flat_map(list_intervals).collect())
+        // A limit on the bandwidth is a property of the link during the other faults, whose phases it would hide.
+        let faults =
+            history.faults.iter().zip(stalls).filter(|(record, _)| record.fault.spec.kind != FaultKind::Bandwidth);
+        Self(faults.flat_map(list_intervals).collect())
     }
 
     pub fn find_index(&self, time_us: u64) -> usize {
