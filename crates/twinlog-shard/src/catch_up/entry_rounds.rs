@@ -8,6 +8,8 @@ use crate::interface::LinkId;
 
 /// The entries of one round, of any number of groups. They share a frame, and prolong one loop iteration and one flush of the peer.
 const ROUND_BYTES: usize = 32 << 10;
+/// The size of a round for a peer without free space.
+const MIN_ROUND_BYTES: u64 = 4 << 10;
 /// A loop that has missed the times of some rounds makes up for this many.
 const MAX_MERGED_ROUND_COUNT: u128 = 8;
 /// The most bytes that new writes add to one round.
@@ -24,6 +26,8 @@ pub(super) struct LinkProgress {
     pub sent_bytes: u64,
     /// Those that the peer has flushed.
     pub acknowledged_bytes: u64,
+    /// What the peer's free space allows.
+    pub max_unflushed_bytes: u64,
 }
 
 #[derive(Default)]
@@ -53,7 +57,9 @@ impl EntryRounds {
         if self.remaining_bytes == 0 && self.find_round_interval(link).is_some_and(|interval| elapsed >= interval) {
             let due_count = elapsed.as_nanos() / OVERLAP_LIMITS[1].1.as_nanos();
             let round_count = if self.end.is_some() { due_count.clamp(1, MAX_MERGED_ROUND_COUNT) } else { 1 };
-            (self.started_at, self.remaining_bytes) = (now, ROUND_BYTES * round_count as usize);
+            let max_bytes = (link.max_unflushed_bytes / 2).max(MIN_ROUND_BYTES);
+            (self.started_at, self.remaining_bytes) =
+                (now, (ROUND_BYTES * round_count as usize).min(max_bytes as usize));
         }
         self.remaining_bytes + self.refunded_bytes
     }
@@ -77,7 +83,8 @@ impl EntryRounds {
             return Some(Duration::ZERO);
         }
         let bytes_in_flight = link.sent_bytes.saturating_sub(link.acknowledged_bytes);
-        OVERLAP_LIMITS.into_iter().find(|(max_bytes, _)| bytes_in_flight < *max_bytes).map(|(_, interval)| interval)
+        let has_space = |max_bytes: u64| bytes_in_flight < max_bytes.min(link.max_unflushed_bytes / 2);
+        OVERLAP_LIMITS.into_iter().find(|(max_bytes, _)| has_space(*max_bytes)).map(|(_, interval)| interval)
     }
 }
 
@@ -90,7 +97,8 @@ mod tests {
     /// Returns by how much a backlog shrinks in a second, while each loop iteration appends `written_bytes`.
     fn measure_catch_up(iteration_ms: u64, flush_iteration_count: usize, written_bytes: usize) -> usize {
         let (mut rounds, mut unflushed_ends) = (EntryRounds::default(), VecDeque::new());
-        let mut link = LinkProgress { id: LinkId(1), sent_bytes: 0, acknowledged_bytes: 0 };
+        let mut link =
+            LinkProgress { id: LinkId(1), sent_bytes: 0, acknowledged_bytes: 0, max_unflushed_bytes: u64::MAX };
         for index in 0..1000 / iteration_ms {
             let now = MonotonicTime(0) + Duration::from_millis(index * iteration_ms);
             if unflushed_ends.len() == flush_iteration_count {

@@ -78,6 +78,13 @@ enum Step {
     SendBulkFrame,
 }
 
+/// Returns how many bytes of entries this node may send to `node_id` before it learns of the space that they have taken. About four
+/// nodes send to it, and an entry is in the WAL and then in a segment. A follower that is overfilled cannot even compact.
+pub(crate) fn get_space_for_entries(peers: &PeerTable, node_id: NodeId) -> u64 {
+    let usable_kib = peers.get_report(node_id).and_then(|report| report.extension.usable_disk_kib);
+    usable_kib.map_or(u64::MAX, |kib| (u64::from(kib) << 10) / 16)
+}
+
 /// Returns `None` unless `node_id` is healthy.
 fn find_link_progress(peers: &PeerTable, node_id: NodeId) -> Option<LinkProgress> {
     let link = peers.get_healthy_link(node_id)?;
@@ -85,6 +92,7 @@ fn find_link_progress(peers: &PeerTable, node_id: NodeId) -> Option<LinkProgress
         id: link.id,
         sent_bytes: link.get_sent_bytes(),
         acknowledged_bytes: link.get_acknowledged_bytes(),
+        max_unflushed_bytes: get_space_for_entries(peers, node_id),
     })
 }
 

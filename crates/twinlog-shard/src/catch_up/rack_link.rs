@@ -158,7 +158,7 @@ impl RackLinkPacer {
         // The time from a probe to the echo of the next one, unless that waits in a queue.
         let feedback_duration = Duration::from_nanos(round_trip_ns as u64)
             + (self.get_probe_interval() + SEND_DURATION)
-            + (target + self.noise * 2);
+            + (target + self.noise);
         // Each echo allows one send, so the queue of other traffic stops no backlog.
         self.send_deadline = self.send_deadline.max(sent_at + feedback_duration).max(now);
         let elapsed = now.duration_since(std::mem::replace(&mut self.last_echo_at, now)).min(feedback_duration);

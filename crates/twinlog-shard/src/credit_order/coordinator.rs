@@ -24,6 +24,7 @@ const MAX_SETBACK_COUNT: u32 = 3;
 const MAX_IDLE_POLL_COUNT: u32 = 10;
 
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 struct NodeProgress {
     /// That of the latest status. A late one must not look like progress.
     poll_number: u32,
@@ -36,6 +37,12 @@ struct NodeProgress {
 }
 
 impl NodeProgress {
+    /// A repeated question can get two answers, which can arrive in either order. Only the last of a phase follows them unasked.
+    fn accepts_status(&self, status: NodeStatus) -> bool {
+        self.poll_number < status.poll_number
+            || (self.poll_number == status.poll_number && status.missing_entry_count == 0)
+    }
+
     /// Returns whether the node has advanced.
     fn record_status(&mut self, status: NodeStatus) -> bool {
         let NodeStatus { poll_number, missing_entry_count: missing_count, .. } = status;
@@ -52,6 +59,7 @@ impl NodeProgress {
     }
 }
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 struct Round {
     id: RoundId,
     is_confirming: bool,
@@ -70,6 +78,7 @@ struct Round {
 }
 
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(super) struct Coordinator {
     round: Option<Round>,
 }
@@ -102,9 +111,7 @@ impl Coordinator {
     pub fn handle_status(&mut self, io: &mut BarrierIo, sender: NodeId, status: NodeStatus) {
         self.abandon_idle_round(io);
         let Some(round) = self.round.as_mut().filter(|round| round.id == status.round_id) else { return };
-        let Some(node) = round.nodes.get_mut(&sender).filter(|node| node.poll_number <= status.poll_number) else {
-            return;
-        };
+        let Some(node) = round.nodes.get_mut(&sender).filter(|node| node.accepts_status(status)) else { return };
         if status.is_waiting {
             round.requested_at = io.now;
         }

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use twinlog_consensus::{GroupId, LogIndex};
 
 /// Orders the events on one node after which the other rack may lack an exposed debit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ChangeNumber(u64);
 
 /// The state of one group.
 #[derive(Clone, Copy, Default)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Exposure {
     /// The credits of the debits up to this index may have been logged while the other rack lacked those debits.
     pub debit_index: LogIndex,
@@ -22,6 +23,7 @@ pub(crate) struct Exposure {
 }
 
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(crate) struct Exposures {
     groups: BTreeMap<GroupId, Exposure>,
     last_change: ChangeNumber,
@@ -87,8 +89,9 @@ impl Exposures {
         self.last_change
     }
 
-    /// Forgets what was exposed up to `change`, and returns the groups that had exposed credits.
-    pub(super) fn clear_groups(&mut self, change: ChangeNumber) -> Vec<GroupId> {
+    /// Forgets the credits that were exposed up to `change`, and returns the groups that had any. Debits that `are_marked` stay until
+    /// their follower has applied them, because the release may not have reached it when a later round counts on them.
+    pub(super) fn clear_groups(&mut self, change: ChangeNumber, are_marked: bool) -> Vec<GroupId> {
         let mut group_ids = Vec::new();
         self.groups.retain(|group_id, exposure| {
             group_ids.extend(exposure.has_credits.then_some(*group_id));
@@ -96,7 +99,9 @@ impl Exposures {
                 exposure.has_credits = false;
                 self.held_bytes -= std::mem::take(&mut exposure.held_bytes);
             }
-            exposure.has_credits || exposure.debits_exposed_at > change
+            exposure.has_credits
+                || exposure.debits_exposed_at > change
+                || (are_marked && exposure.debit_index > LogIndex(0))
         });
         group_ids
     }

@@ -1,6 +1,7 @@
 //! What followers have received and do not pass to their replicas yet. To consensus, that is a delay of the network.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use twinlog_consensus::{GroupId, LogIndex, LogPosition, Message, MessageBody, NodeId, ProcessId};
 
@@ -9,6 +10,7 @@ use super::message::RoundId;
 /// A leader takes part in no more rounds at a time.
 const MAX_MARK_COUNT: usize = 4;
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(crate) enum HeldInput {
     Append {
         sender: ProcessId,
@@ -18,7 +20,18 @@ pub(crate) enum HeldInput {
     Snapshot(LogPosition),
 }
 
+impl HeldInput {
+    /// Returns the number of entries that pass the follower's WAL.
+    pub fn count_entries(&self) -> usize {
+        match self {
+            Self::Append { message: Message { body: MessageBody::Append(append), .. }, .. } => append.entries.len(),
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 struct HeldGroup {
     leader_node_id: NodeId,
     /// Oldest first, each with its number.
@@ -28,14 +41,17 @@ struct HeldGroup {
     outdated_number: u64,
     /// The inputs up to this number may be applied.
     released_number: u64,
-    /// Each round with the number of its last input, in ascending order.
-    marks: VecDeque<(RoundId, u64)>,
+    /// Each round with the numbers of its inputs, which are of one stream. The latest is last.
+    marks: VecDeque<(RoundId, RangeInclusive<u64>)>,
 }
 
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(crate) struct HeldInputs {
     groups: BTreeMap<GroupId, HeldGroup>,
     released_group_ids: BTreeSet<GroupId>,
+    /// The groups take turns, so that a large backlog does not delay the others.
+    last_applied_group_id: Option<GroupId>,
 }
 
 impl HeldInputs {
@@ -53,7 +69,7 @@ impl HeldInputs {
     /// Drops what the leader sends again after a `Synchronize`. Marked inputs stay, because their round may have been released.
     pub fn restart_stream(&mut self, group_id: GroupId) {
         let Some(group) = self.groups.get_mut(&group_id) else { return };
-        let kept_number = group.marks.back().map_or(0, |(_, number)| *number).max(group.released_number);
+        let kept_number = group.marks.back().map_or(0, |(_, numbers)| *numbers.end()).max(group.released_number);
         group.inputs.retain(|(number, _)| *number <= kept_number);
         group.outdated_number = group.last_number;
         if group.inputs.is_empty() {
@@ -66,23 +82,25 @@ impl HeldInputs {
         self.released_group_ids.remove(&group_id);
     }
 
-    /// Adds the inputs from `leader_node_id` to `round_id`. They replace those of earlier streams, which bounds the memory.
+    /// Adds the inputs from `leader_node_id` to `round_id`. Those of an earlier stream stay as long as their mark, because
+    /// another follower may have applied that round.
     pub(super) fn mark_inputs(&mut self, leader_node_id: NodeId, round_id: RoundId) {
         let is_current = |group: &&mut HeldGroup| {
             group.leader_node_id == leader_node_id && group.outdated_number < group.last_number
         };
         for group in self.groups.values_mut().filter(is_current) {
-            group.inputs.retain(|(number, _)| *number > group.outdated_number || *number <= group.released_number);
-            group.marks.retain(|(id, number)| *id != round_id && *number > group.outdated_number);
+            group.marks.retain(|(id, _)| *id != round_id);
             group.marks.drain(..group.marks.len().saturating_sub(MAX_MARK_COUNT - 1));
-            group.marks.push_back((round_id, group.last_number));
+            group.marks.push_back((round_id, group.outdated_number + 1..=group.last_number));
+            let first_number = *group.marks[0].1.start();
+            group.inputs.retain(|(number, _)| *number >= first_number || *number <= group.released_number);
         }
     }
 
     pub(super) fn release_round(&mut self, round_id: RoundId) {
         for (group_id, group) in &mut self.groups {
-            if let Some((_, number)) = group.marks.iter().find(|(id, _)| *id == round_id) {
-                group.released_number = group.released_number.max(*number);
+            if let Some((_, numbers)) = group.marks.iter().find(|(id, _)| *id == round_id) {
+                group.released_number = group.released_number.max(*numbers.end());
                 self.released_group_ids.insert(*group_id);
             }
         }
@@ -108,11 +126,13 @@ impl HeldInputs {
 
     /// Returns a group that may have a released input.
     pub fn find_released_group(&self) -> Option<GroupId> {
-        self.released_group_ids.first().copied()
+        let first_id = GroupId(self.last_applied_group_id.map_or(0, |group_id| group_id.0 + 1));
+        self.released_group_ids.range(first_id..).next().or(self.released_group_ids.first()).copied()
     }
 
     pub fn pop_released_input(&mut self, group_id: GroupId) -> Option<HeldInput> {
         let group = self.groups.get_mut(&group_id)?;
+        self.last_applied_group_id = Some(group_id);
         let input = group.inputs.pop_front_if(|(number, _)| *number <= group.released_number);
         if group.inputs.is_empty() {
             self.remove_group(group_id);
@@ -160,13 +180,13 @@ mod tests {
     }
 
     #[test]
-    fn mark_of_a_new_stream_replaces_the_earlier_one() {
+    fn streams_stay_only_as_long_as_their_marks() {
         let mut held = HeldInputs::default();
-        for round_number in [1, 2] {
+        for round_number in 1..=5 {
             held.restart_stream(GROUP);
             hold_index(&mut held, round_number);
             held.mark_inputs(LEADER, RoundId(round_number));
         }
-        assert_eq!([1, 2].map(|round| release_indexes(&mut held, round)), [vec![], vec![2]]);
+        assert_eq!([1, 2, 5].map(|round| release_indexes(&mut held, round)), [vec![], vec![2], vec![3, 4, 5]]);
     }
 }

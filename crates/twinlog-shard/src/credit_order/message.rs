@@ -9,11 +9,11 @@ use twinlog_core::{DecodeError, compute_checksum};
 const ENVELOPE_MARKER: u8 = 0x87;
 
 /// A random number that names one attempt to pass the barrier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct RoundId(pub u64);
 
 /// The answer to a `Prepare`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
     pub round_id: RoundId,
     /// That of the latest `Prepare`.
@@ -27,7 +27,7 @@ pub(crate) struct NodeStatus {
 }
 
 /// A message between a coordinator and a node of its rack. It may be lost, repeated or late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum RackMessage {
     /// The sender has exposed credits, and reaches the other rack.
     Request,
@@ -46,7 +46,7 @@ pub(crate) enum RackMessage {
 }
 
 /// An item on the replication connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     /// The follower has staged a snapshot up to `last_index`, and holds it.
     SnapshotHeld {

@@ -9,6 +9,8 @@ mod coordinator;
 mod exposures;
 mod held_inputs;
 mod message;
+#[cfg(test)]
+mod model;
 mod participant;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -75,6 +77,7 @@ impl BarrierIo<'_> {
 
 /// A node's state as a leader, as a follower and as a coordinator.
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(crate) struct CreditOrder {
     pub exposures: Exposures,
     pub held_inputs: HeldInputs,
@@ -117,17 +120,30 @@ impl CreditOrder {
         }
     }
 
-    pub fn handle_mark(&mut self, io: &mut BarrierIo, sender: NodeId, round_id: RoundId) {
-        self.held_inputs.mark_inputs(sender, round_id);
-        io.send_to_peer(sender, PeerMessage::Marked(round_id));
+    /// Handles a message of `sender` that needs no replica.
+    pub fn handle_peer_message(&mut self, io: &mut BarrierIo, sender: NodeId, message: PeerMessage) {
+        match message {
+            PeerMessage::Mark(round_id) => {
+                self.held_inputs.mark_inputs(sender, round_id);
+                io.send_to_peer(sender, PeerMessage::Marked(round_id));
+            }
+            PeerMessage::Marked(round_id) => {
+                self.participant.handle_marked(sender, round_id);
+                self.is_survey_due = true;
+            }
+            PeerMessage::Released(round_id) => self.release_round(io, round_id),
+            PeerMessage::Apply { group_id } => self.held_inputs.release_group(group_id),
+            PeerMessage::SnapshotHeld { .. } => {}
+        }
     }
 
-    pub fn handle_marked(&mut self, sender: NodeId, round_id: RoundId) {
-        self.participant.handle_marked(sender, round_id);
-        self.is_survey_due = true;
+    /// Repeats the releases, which may have been lost with the previous connection to `node_id`. That node must pass them on
+    /// before it applies a credit that is no longer held, or the loss of this rack could leave the debit held for ever.
+    pub fn handle_new_link(&mut self, io: &mut BarrierIo, node_id: NodeId) {
+        self.released_round_ids.iter().rev().for_each(|id| io.send_to_peer(node_id, PeerMessage::Released(*id)));
     }
 
-    pub fn release_round(&mut self, io: &mut BarrierIo, round_id: RoundId) {
+    fn release_round(&mut self, io: &mut BarrierIo, round_id: RoundId) {
         if self.released_round_ids.contains(&round_id) {
             return;
         }
@@ -135,8 +151,8 @@ impl CreditOrder {
         self.released_round_ids.push_front(round_id);
         io.peer_messages.push((None, PeerMessage::Released(round_id)));
         self.held_inputs.release_round(round_id);
-        if let Some(change) = self.participant.end_round(io.now, round_id) {
-            self.released_group_ids.extend(self.exposures.clear_groups(change));
+        if let Some((change, is_marked)) = self.participant.end_round(io.now, round_id) {
+            self.released_group_ids.extend(self.exposures.clear_groups(change, is_marked));
         }
     }
 

@@ -25,6 +25,7 @@ pub(crate) struct NodeSurvey {
     pub is_waiting: bool,
 }
 
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 struct Round {
     id: RoundId,
     coordinator: NodeId,
@@ -40,6 +41,7 @@ struct Round {
 }
 
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub(super) struct Participant {
     rounds: VecDeque<Round>,
     next_request_at: MonotonicTime,
@@ -78,11 +80,11 @@ impl Participant {
         }
     }
 
-    /// Ends a released round, and returns the last change that it covers.
-    pub fn end_round(&mut self, now: MonotonicTime, id: RoundId) -> Option<ChangeNumber> {
+    /// Ends a released round, and returns the last change that it covers, and whether the followers have marked that.
+    pub fn end_round(&mut self, now: MonotonicTime, id: RoundId) -> Option<(ChangeNumber, bool)> {
         let index = self.rounds.iter().position(|round| round.id == id)?;
         self.next_request_at = now;
-        self.rounds.remove(index).map(|round| round.covered_change)
+        self.rounds.remove(index).map(|round| (round.covered_change, round.is_prepared))
     }
 
     pub fn get_request_time(&self) -> MonotonicTime {

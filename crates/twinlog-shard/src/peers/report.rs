@@ -18,6 +18,9 @@ const FLAG_STOPPING: u8 = 2;
 const FLAG_STOPPED: u8 = 4;
 const VERSION_SHIFT: u32 = 4;
 
+/// More space limits no catch-up.
+pub(crate) const MAX_REPORTED_DISK_KIB: u32 = 1 << 20;
+
 /// The state of the sending node, which every frame carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LinkReport {
@@ -84,6 +87,9 @@ pub(crate) struct ReportExtension {
     /// How much the sender's tails can grow before it retains no further one, unless that exceeds the type. Version 6.
     #[prost(uint32, optional, tag = "33")]
     pub spare_tail_kib: Option<u32>,
+    /// The sender's usable disk space, if that is below [`MAX_REPORTED_DISK_KIB`]. Release 0.6 omits this.
+    #[prost(uint32, optional, tag = "105")]
+    pub usable_disk_kib: Option<u32>,
     /// The fields of a [`RackNotice`], unless the limit is 0. Version 5.
     #[prost(uint32, tag = "40")]
     pub notice_hop_limit: u32,

@@ -9,12 +9,13 @@ use crate::credit_order::{BarrierIo, CreditOrder, Envelope, HeldInput, NodeSurve
 use crate::interface::{OutgoingMessage, Output};
 use crate::peers::frame::Item;
 
-/// Bounds the time of a loop iteration after a release. An input is about one round of a catch-up.
-const MAX_APPLIED_INPUTS_PER_ITERATION: usize = 8;
+/// Bounds the time of a loop iteration after a release. An input counts as at least `MIN_INPUT_ENTRY_COUNT` entries.
+const MAX_APPLIED_ENTRIES_PER_ITERATION: usize = 1024;
+const MIN_INPUT_ENTRY_COUNT: usize = 16;
 
 impl ShardContext {
     /// Makes one call on the credit order, and sends its messages. Those for this node are handled at once.
-    fn step_credit_order(&mut self, call: impl FnOnce(&mut CreditOrder, &mut BarrierIo)) {
+    pub(super) fn step_credit_order(&mut self, call: impl FnOnce(&mut CreditOrder, &mut BarrierIo)) {
         let node_id = self.get_node_id();
         let mut io = BarrierIo {
             now: self.now.monotonic,
@@ -71,12 +72,7 @@ impl Shard {
                     group.handle_held_snapshot(context, sender.replica_id, last_index);
                 }
             }
-            PeerMessage::Mark(round_id) => {
-                context.step_credit_order(|order, io| order.handle_mark(io, node_id, round_id))
-            }
-            PeerMessage::Marked(round_id) => context.credit_order.handle_marked(node_id, round_id),
-            PeerMessage::Released(round_id) => context.step_credit_order(|order, io| order.release_round(io, round_id)),
-            PeerMessage::Apply { group_id } => context.credit_order.held_inputs.release_group(group_id),
+            _ => context.step_credit_order(|order, io| order.handle_peer_message(io, node_id, message)),
         }
     }
 
@@ -88,19 +84,20 @@ impl Shard {
         self.context.credit_order.held_inputs.hold_input(group_id, sender.replica_id.node_id, input);
     }
 
-    /// Must precede each message for a replica. An append that is not held continues the held ones.
-    #[inline]
-    pub(super) fn order_after_held_inputs(&mut self, group_id: GroupId, body: &MessageBody) {
-        let held_inputs = &mut self.context.credit_order.held_inputs;
-        if !held_inputs.contains_group(group_id) {
-            return;
+    /// Passes `message` to a replica that has held inputs. An append that is not held releases those, and waits behind them.
+    pub(super) fn handle_message_after_held_inputs(&mut self, sender: ProcessId, group_id: GroupId, message: Message) {
+        match message.body {
+            MessageBody::Append(_) => {
+                self.hold_append(sender, group_id, message);
+                return self.context.credit_order.held_inputs.release_group(group_id);
+            }
+            MessageBody::Synchronize { .. } => {
+                self.context.credit_order.held_inputs.restart_stream(group_id);
+                while self.apply_released_input(group_id).is_some() {}
+            }
+            _ => {}
         }
-        match body {
-            MessageBody::Append(_) => held_inputs.release_group(group_id),
-            MessageBody::Synchronize { .. } => held_inputs.restart_stream(group_id),
-            _ => return,
-        }
-        while self.apply_released_input(group_id) {}
+        self.handle_message(sender, group_id, message);
     }
 
     pub(super) fn advance_credit_order(&mut self) {
@@ -116,9 +113,11 @@ impl Shard {
                 group.handle_release(&mut self.context);
             }
         }
-        for _ in 0..MAX_APPLIED_INPUTS_PER_ITERATION {
-            let Some(group_id) = self.context.credit_order.held_inputs.find_released_group() else { break };
-            self.apply_released_input(group_id);
+        let mut entry_count = 0;
+        while entry_count < MAX_APPLIED_ENTRIES_PER_ITERATION
+            && let Some(group_id) = self.context.credit_order.held_inputs.find_released_group()
+        {
+            entry_count += self.apply_released_input(group_id).unwrap_or(0).max(MIN_INPUT_ENTRY_COUNT);
         }
     }
 
@@ -135,14 +134,15 @@ impl Shard {
         survey
     }
 
-    /// Returns false if the group has no released input.
-    fn apply_released_input(&mut self, group_id: GroupId) -> bool {
-        match self.context.credit_order.held_inputs.pop_released_input(group_id) {
-            Some(HeldInput::Append { sender, message }) => self.handle_message(sender, group_id, message),
-            Some(HeldInput::Snapshot(last_position)) => self.offer_held_snapshot(group_id, last_position),
-            None => return false,
+    /// Returns the number of applied entries, or `None` if the group has no released input.
+    fn apply_released_input(&mut self, group_id: GroupId) -> Option<usize> {
+        let input = self.context.credit_order.held_inputs.pop_released_input(group_id)?;
+        let entry_count = input.count_entries();
+        match input {
+            HeldInput::Append { sender, message } => self.handle_message(sender, group_id, message),
+            HeldInput::Snapshot(last_position) => self.offer_held_snapshot(group_id, last_position),
         }
-        true
+        Some(entry_count)
     }
 }
 

@@ -75,10 +75,10 @@ impl Shard {
 
     fn handle_item(&mut self, sender: ProcessId, item: Item) {
         match item {
-            Item::Consensus { group_id, message } => {
-                self.order_after_held_inputs(group_id, &message.body);
-                self.handle_message(sender, group_id, message)
+            Item::Consensus { group_id, message } if self.context.credit_order.held_inputs.contains_group(group_id) => {
+                self.handle_message_after_held_inputs(sender, group_id, message)
             }
+            Item::Consensus { group_id, message } => self.handle_message(sender, group_id, message),
             Item::HeldAppend { group_id, message } => self.hold_append(sender, group_id, message),
             Item::CreditOrder(message) => self.handle_barrier_item(sender, message),
             Item::DelayProbe { sent_at_ns } => {

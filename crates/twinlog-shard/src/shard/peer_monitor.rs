@@ -11,7 +11,7 @@ use crate::context::ShardContext;
 use crate::group::lost_ranges::list_loss_sources;
 use crate::interface::{ConnectionKind, LinkId, Output};
 use crate::lifecycle::Lifecycle;
-use crate::peers::report::LinkReport;
+use crate::peers::report::{LinkReport, MAX_REPORTED_DISK_KIB};
 use crate::peers::{FailureChange, FailureMonitor, FrameIo, MonitorIo};
 use crate::policy::heartbeats::get_idle_heartbeat_interval;
 use crate::witness::RegisterHold;
@@ -57,6 +57,7 @@ impl Shard {
         context.clock.handle_link_established(node_id);
         context.slowness.add_link(node_id, context.metadata.spans_racks(&[context.get_node_id().0, node_id.0]));
         tracing::info!(peer = node_id.0, storage_id = remote.replica_id.storage_id.0, "connected to peer");
+        context.step_credit_order(|order, io| order.handle_new_link(io, node_id));
         self.report_damage_on_new_link(node_id, !was_running);
         self.notify_groups_of_peer(node_id, true);
     }
@@ -159,6 +160,10 @@ impl Shard {
         let context = &mut self.context;
         let (own_node_id, is_full) = (context.get_node_id(), context.storage.get_pressure().is_disk_full);
         for node_id in context.peers.update_full_disks(context.now.monotonic, own_node_id, is_full) {
+            // A disk that fills between two rounds of the maintenance would count as flapping, and delay each rejoin.
+            if self.context.peers.is_node_full(node_id) {
+                self.maintenance.urgent_group_ids = self.groups.get_ids().iter().copied().collect();
+            }
             if node_id == own_node_id {
                 self.report_to_peers();
                 self.groups.for_each_group(|group| group.request_reconcile(&mut self.context));
@@ -199,6 +204,8 @@ impl Shard {
         let usage = context.storage.get_tail_usage();
         let spare_bytes = (usage.budget_bytes / 8 * 7).saturating_sub(usage.stored_bytes);
         report.extension.spare_tail_kib = u32::try_from(spare_bytes >> 10).ok();
+        let usable_kib = u32::try_from(context.storage.get_usable_disk_bytes().max(0) >> 10).ok();
+        report.extension.usable_disk_kib = usable_kib.filter(|kib| *kib < MAX_REPORTED_DISK_KIB);
         report.extension.claim_offset_ms = context.failure_monitor.get_claim_offset_ms();
         report.extension.is_free_space_used_up = context.storage.is_free_space_used_up();
         report.extension.is_free_space_nearly_used = context.storage.is_free_space_nearly_used();

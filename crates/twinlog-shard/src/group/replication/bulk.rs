@@ -117,7 +117,7 @@ impl Group {
         });
         let is_cheaper =
             is_mostly_backlog && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&backlog_bytes);
-        let exceeds_memory = self.must_hold(context, follower) && context.is_held_memory_used_up();
+        let exceeds_memory = self.must_hold(context, follower) && context.is_held_memory_used_up(follower);
         next_index < log.get_first_sendable_index()
             || ((is_cheaper || exceeds_memory)
                 && !is_blocked_by_learner

@@ -125,7 +125,7 @@ impl Group {
                 return None;
             }
         }
-        if must_hold && context.is_held_memory_used_up() {
+        if must_hold && context.is_held_memory_used_up(follower) {
             self.pause_held_stream(context, follower);
             return None;
         }

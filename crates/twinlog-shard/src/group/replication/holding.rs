@@ -6,6 +6,7 @@ use twinlog_consensus::{CommitMode, FollowerProgress, LogIndex, ReplicaId};
 use twinlog_core::ClusterVersion;
 
 use super::{Phase, Stream};
+use crate::catch_up::get_space_for_entries;
 use crate::context::ShardContext;
 use crate::credit_order::{Exposure, NodeSurvey, PeerMessage};
 use crate::group::Group;
@@ -13,12 +14,16 @@ use crate::peers::frame::Item;
 
 /// A peer that had failed before a cut is waited for this long after the return of its group's former holder.
 const PEER_RETURN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A follower holds the entries of about four nodes. Each gets this part of the memory budget.
+const HELD_MEMORY_DIVISOR: u64 = 32;
 
 impl ShardContext {
-    /// A follower applies held entries without a report of its free space, so they are limited like those in flight. Further groups
-    /// need a snapshot, which is held on disk.
-    pub(super) fn is_held_memory_used_up(&self) -> bool {
-        self.credit_order.exposures.get_held_bytes() >= self.config.replication_window_bytes
+    /// Returns whether further groups of `follower` need a snapshot, which is held on disk. It applies held entries without a
+    /// report of its free space, so those beyond the window must fit into what it has reported.
+    pub(super) fn is_held_memory_used_up(&self, follower: ReplicaId) -> bool {
+        let max_bytes = get_space_for_entries(&self.peers, follower.node_id);
+        let max_bytes = max_bytes.min(self.storage.get_memory_budget_bytes() / HELD_MEMORY_DIVISOR);
+        self.credit_order.exposures.get_held_bytes() >= max_bytes.max(self.config.replication_window_bytes)
     }
 
     /// Before format version 7, a follower may be unable to hold anything.
@@ -133,7 +138,7 @@ impl Group {
             Some(Phase::Live(_)) => self.must_hold(context, follower),
             Some(Phase::Held) => {
                 progress.next_index <= exposure.debit_index.min(progress.sendable_index)
-                    && !context.is_held_memory_used_up()
+                    && !context.is_held_memory_used_up(follower)
             }
             _ => false,
         };

@@ -342,6 +342,7 @@ impl Group {
         let size = entries.iter().map(get_size).sum();
         if self.must_hold(context, follower) {
             context.credit_order.exposures.add_held_bytes(self.id, size as u64);
+            context.catch_up.discount_held_entries(context.now.monotonic, size);
         }
         self.send_append(context, follower, entries);
         size
