@@ -27,8 +27,8 @@ pub struct ShardConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub preferred_rack: Option<String>,
     /// Whether commits bypass a node that most of its peers find slow. The group then waits if its leader and the holder of its
-    /// tail fail together, which a pair would survive (journal/protocol/bypass-epochs.md). Off until the simulation covers it.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    /// tail fail together, which a pair would survive (journal/protocol/bypass-epochs.md).
+    #[serde(skip_serializing_if = "Clone::clone")]
     pub bypass_slow_nodes: bool,
     /// A peer whose flush takes this long counts as silent for `fence_timeout`.
     #[serde(with = "humantime_serde")]
@@ -88,7 +88,7 @@ impl Default for ShardConfig {
             campaign_timeout: Duration::from_millis(400),
             fail_over_to_one_rack: true,
             preferred_rack: None,
-            bypass_slow_nodes: false,
+            bypass_slow_nodes: true,
             disk_stall_timeout: Duration::from_millis(500),
             startup_grace: Duration::from_secs(1),
             trust_restart_marker: false,

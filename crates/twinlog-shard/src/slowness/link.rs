@@ -1,11 +1,14 @@
 //! The samples of one link, and the slots in which they were outliers.
 
 use std::mem;
+use std::time::Duration;
 
 use twinlog_consensus::MonotonicTime;
 
 use crate::peers::report::ReportExtension;
 
+/// A sample adds 19 bytes to the frames of a round trip, so a busy link has one in this time.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A verdict rests on this many of the latest slots with a sample.
 const JUDGED_SLOT_COUNT: usize = 8;
 /// Older slots are forgotten, so that a link without traffic has no verdict.
@@ -64,6 +67,7 @@ pub(super) struct LinkSamples {
     pub flushes: LatencySeries,
     /// The peer's clock minus this node's, by the oldest frame that has not been echoed. After a stall, the newest has waited least.
     unechoed_offset_us: Option<u32>,
+    next_sample_at: MonotonicTime,
 }
 
 /// The value wraps every 71 minutes, and only differences are used.
@@ -84,9 +88,12 @@ impl LinkSamples {
         }
     }
 
+    /// Adds the echo that is due, and sets `sent_at_us` if the frame is a sample.
     pub fn fill_report(&mut self, now: MonotonicTime, report: &mut ReportExtension) {
         let now_us = to_wrapping_us(now);
-        report.sent_at_us = Some(now_us);
+        if now >= self.next_sample_at {
+            (report.sent_at_us, self.next_sample_at) = (Some(now_us), now + SAMPLE_INTERVAL);
+        }
         report.echoed_sent_at_us = mem::take(&mut self.unechoed_offset_us).map(|offset| offset.wrapping_add(now_us));
     }
 }

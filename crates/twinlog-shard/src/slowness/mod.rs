@@ -1,6 +1,6 @@
 //! Finds the nodes that are much slower than the others of their rack, so that commits can bypass them.
 //!
-//! A peer acknowledges an entry after a round trip and a flush. Every frame samples both, so a node can judge its leaders
+//! A peer acknowledges an entry after a round trip and a flush. Frames sample both, so a node can judge its leaders
 //! and idle holders as well as its followers. It compares each peer in the other rack with the median of the others, and tells
 //! it the verdict. A node that most of its peers find slow reports that to all. So both replicas of a group see the same state,
 //! and neither general overload nor the error of one observer makes a node slow.
@@ -103,7 +103,9 @@ impl SlownessMonitor {
     pub fn record_report(&mut self, now: MonotonicTime, node_id: NodeId, report: &ReportExtension) -> bool {
         let Some(peer) = self.peers.get_mut(&node_id) else { return false };
         peer.samples.record_report(now, report);
-        peer.remote_verdict = report.finds_recipient_slow;
+        if report.sent_at_us.is_some() {
+            peer.remote_verdict = report.finds_recipient_slow;
+        }
         let was_slow = mem::replace(&mut peer.is_slow, report.is_slow);
         self.slow_peer_count = self.slow_peer_count + usize::from(report.is_slow) - usize::from(was_slow);
         was_slow != report.is_slow
@@ -118,8 +120,9 @@ impl SlownessMonitor {
         report: &mut ReportExtension,
     ) {
         report.is_slow = self.episodes.is_active();
-        if let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.is_in_other_rack) {
-            peer.samples.fill_report(now, report);
+        let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.is_in_other_rack) else { return };
+        peer.samples.fill_report(now, report);
+        if report.sent_at_us.is_some() {
             report.recent_flush_us = recent_flush.map(|duration| duration.as_micros().try_into().unwrap_or(u32::MAX));
             report.finds_recipient_slow = peer.own_verdict;
         }

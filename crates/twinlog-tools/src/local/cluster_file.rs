@@ -81,7 +81,7 @@ pub struct ProcessEntry {
 pub struct ActiveFault {
     pub id: u64,
     pub fault: Fault,
-    /// True while a flapping cut lets traffic pass.
+    /// True while a flapping fault has no effect.
     pub is_suspended: bool,
 }
 

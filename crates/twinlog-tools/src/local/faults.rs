@@ -35,7 +35,7 @@ pub struct FaultChanges {
     pub injected: Vec<Injection>,
     /// The IDs of the faults to undo.
     pub undone_ids: Vec<u64>,
-    /// The IDs of the flapping cuts that switch between cut and healed.
+    /// The IDs of the flapping faults that switch between active and suspended.
     pub toggled_ids: Vec<u64>,
     /// Also starts the processes that have exited without a fault.
     pub restarts_all: bool,
@@ -222,7 +222,8 @@ impl LocalCluster {
 }
 
 fn has_fault(faults: &[ActiveFault], entry: &ProcessEntry, is_selected: impl Fn(FaultKind) -> bool) -> bool {
-    faults.iter().any(|active| is_selected(active.fault.spec.kind) && active.fault.targets.contains(&entry.endpoint))
+    let mut faults = faults.iter().filter(|active| !active.is_suspended);
+    faults.any(|active| is_selected(active.fault.spec.kind) && active.fault.targets.contains(&entry.endpoint))
 }
 
 /// Performs the steps that happen once, at the start of a fault.

@@ -71,7 +71,7 @@ pub struct FaultSpec {
     #[arg(long)]
     #[serde(default)]
     pub one_way: bool,
-    /// Cut and heal alternately, each for this many milliseconds
+    /// Apply and suspend a cut or a pause alternately, each for this many milliseconds
     #[arg(long)]
     pub flap_ms: Option<f64>,
     /// The added delay
@@ -120,7 +120,8 @@ impl FaultKind {
             Self::Delay => (&["from", "to", "delay_ms"], &["jitter_ms", "one_way"]),
             Self::Bandwidth => (&["from", "to", "mbit_per_s"], &["one_way"]),
             Self::Kill => (&["target"], &["reboot"]),
-            Self::Stop | Self::Pause | Self::Wipe | Self::DiskFull | Self::FlushError => (&["target"], &[]),
+            Self::Pause => (&["target"], &["flap_ms"]),
+            Self::Stop | Self::Wipe | Self::DiskFull | Self::FlushError => (&["target"], &[]),
             Self::Rollback => (&["target", "age_s"], &["reboot"]),
             Self::SlowDisk => (&["target", "delay_ms"], &["data_files"]),
             Self::WitnessDelay => (&["delay_ms"], &["jitter_ms", "reply_loss"]),

@@ -8,15 +8,18 @@ use crate::support::{TestCluster, create_options};
 
 const GROUP_COUNT: u32 = 8;
 
-/// Appends to every group in parallel without end, and requires two copies of each record.
+/// Appends to every group in parallel without end, and requires each record to be in both racks. Even groups ask for two copies.
 async fn append_continuously(cluster: &TestCluster) {
     let client = cluster.connect_client().await;
     loop {
-        let create_request =
-            |group| AppendRequest { group: Some(group), ..AppendRequest::new([NewRecord::put("key", "1")]) };
+        let create_request = |group| AppendRequest {
+            group: Some(group),
+            min_copies: 2 - group % 2,
+            ..AppendRequest::new([NewRecord::put("key", "1")])
+        };
         let appends = (0..GROUP_COUNT).map(|group| client.append(create_request(group)));
-        for reply in futures::future::join_all(appends).await {
-            assert_eq!(reply.unwrap().copies, 2);
+        for (group, reply) in futures::future::try_join_all(appends).await.unwrap().into_iter().enumerate() {
+            assert!(reply.copies == 2 || (group % 2 == 1 && reply.tail_protected), "group {group}: {reply:?}");
         }
     }
 }

@@ -120,9 +120,16 @@ fn short_silence_is_no_cut_without_complete_evidence() -> TestResult {
     Ok(())
 }
 
+/// For a node that is slow on purpose. The register calls of its bypass would hide those of a suspicion.
+fn create_config_without_bypass() -> SimulationConfig {
+    let mut config = create_config(0);
+    config.shard.bypass_slow_nodes = false;
+    config
+}
+
 #[test]
 fn pause_of_all_nodes_during_a_flush_is_no_failure() -> TestResult {
-    let mut simulation = start_cluster(create_config(0))?;
+    let mut simulation = start_cluster(create_config_without_bypass())?;
     // Node 1 is then nearly always in a flush, and its peers mostly are not.
     simulation.start_fault(Fault::SlowDisk { node_id: 1, delay: Duration::from_millis(20) });
     let pauses: Vec<_> = (0..8).map(|node_id| Fault::Pause { node_id }).collect();
@@ -149,7 +156,7 @@ fn cpu_steal_causes_no_failover() -> TestResult {
 /// No client waits during the short pauses, so only the node itself can measure them.
 #[test]
 fn node_that_reports_its_jitter_gets_longer_timeouts() -> TestResult {
-    let mut simulation = start_cluster(SimulationConfig { request_rate: 0.0, ..create_config(0) })?;
+    let mut simulation = start_cluster(SimulationConfig { request_rate: 0.0, ..create_config_without_bypass() })?;
     for _ in 0..20 {
         simulation.inject_fault(Fault::Pause { node_id: 0 }, Duration::from_millis(35));
         simulation.run_for(SECOND / 17)?;

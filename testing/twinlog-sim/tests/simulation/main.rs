@@ -1,6 +1,7 @@
 //! Scripted and random simulations. Every one also checks all five promises at every step.
 
 mod backups;
+mod bypass;
 mod cancelled_fences;
 mod capacity;
 mod catch_up;

@@ -3,6 +3,7 @@
 //! A script injects faults and waits for conditions, never for a speed. Afterwards the checker verifies the
 //! whole history, and every group must have returned to two identical copies.
 
+mod bypass;
 mod disks;
 mod forwarding_grid;
 mod lost_rack;

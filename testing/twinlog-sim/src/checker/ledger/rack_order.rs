@@ -57,7 +57,10 @@ impl GroupModel {
     /// Returns the offset after the records that a retained tail in `rack` has. A forced recovery appends those.
     fn find_tail_end_offset(&self, history: &History, rack: usize) -> u64 {
         let tail_ends = self.retained_tail_ends.iter().filter(|((node_id, _), _)| get_rack(*node_id) == rack);
-        let Some(end_index) = tail_ends.map(|(_, end_index)| *end_index).max() else { return 0 };
+        // The tail of a deposed leader has other entries where the history has a later epoch.
+        let find_last_index = |epoch| LogIndex(history.entry_ids.partition_point(|id| id.epoch <= epoch) as u64);
+        let end_indexes = tail_ends.map(|((_, tail_id), end_index)| find_last_index(tail_id.epoch).min(*end_index));
+        let Some(end_index) = end_indexes.max() else { return 0 };
         let later_appends = history.append_indexes.iter().rev().take_while(|(_, index)| **index > end_index);
         later_appends.last().map_or(history.get_end_offset(), |(offset, _)| *offset)
     }
