@@ -154,7 +154,7 @@ impl SimulationConfig {
     /// Adds the nodes and the format version that a bypass needs. Three seeds in four get transfers.
     pub(crate) fn add_slow_nodes(&mut self) {
         let random = &mut SmallRng::seed_from_u64(self.seed.rotate_left(8));
-        (self.has_slow_nodes, self.shard.bypass_slow_nodes) = (true, true);
+        self.has_slow_nodes = true;
         self.node_count = self.node_count.max(choose(random, &[4, 6, 6]));
         self.group_count = self.group_count.max(self.node_count / 2 + 1);
         self.request_rate = self.request_rate.max(60.0);
