@@ -9,6 +9,8 @@ use crate::peers::report::ReportExtension;
 
 /// A sample adds 19 bytes to the frames of a round trip, so a busy link has one in this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// A new connection first carries the backlog of an outage, whose delays say nothing about the peer.
+const FIRST_SAMPLE_DELAY: Duration = Duration::from_millis(1500);
 /// A verdict rests on this many of the latest slots with a sample.
 const JUDGED_SLOT_COUNT: usize = 8;
 /// Older slots are forgotten, so that a link without traffic has no verdict.
@@ -67,7 +69,8 @@ pub(super) struct LinkSamples {
     pub flushes: LatencySeries,
     /// The peer's clock minus this node's, by the oldest frame that has not been echoed. After a stall, the newest has waited least.
     unechoed_offset_us: Option<u32>,
-    next_sample_at: MonotonicTime,
+    /// Set by the first frame.
+    next_sample_at: Option<MonotonicTime>,
 }
 
 /// The value wraps every 71 minutes, and only differences are used.
@@ -91,8 +94,8 @@ impl LinkSamples {
     /// Adds the echo that is due, and sets `sent_at_us` if the frame is a sample.
     pub fn fill_report(&mut self, now: MonotonicTime, report: &mut ReportExtension) {
         let now_us = to_wrapping_us(now);
-        if now >= self.next_sample_at {
-            (report.sent_at_us, self.next_sample_at) = (Some(now_us), now + SAMPLE_INTERVAL);
+        if now >= *self.next_sample_at.get_or_insert(now + FIRST_SAMPLE_DELAY) {
+            (report.sent_at_us, self.next_sample_at) = (Some(now_us), Some(now + SAMPLE_INTERVAL));
         }
         report.echoed_sent_at_us = mem::take(&mut self.unechoed_offset_us).map(|offset| offset.wrapping_add(now_us));
     }

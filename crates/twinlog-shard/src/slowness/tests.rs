@@ -33,13 +33,15 @@ impl Cluster {
             monitor
         };
         let monitors = (0..node_count).map(create_monitor).collect();
-        Self { monitors, time_ms: 0, frames: BTreeMap::new(), is_busy: false }
+        let mut cluster = Self { monitors, time_ms: 0, frames: BTreeMap::new(), is_busy: false };
+        assert_eq!(cluster.run_for(1500, slow_down_nodes(&[1], SLOW_DISK)), [], "new links have no samples");
+        cluster
     }
 
-    /// Each node has a clock of its own, and the microseconds of the first wrap after a second.
+    /// Each node has a clock of its own, and the microseconds of the first wrap after two seconds.
     fn get_time(&self, node_id: u32) -> MonotonicTime {
         MonotonicTime(0)
-            + Duration::from_micros((1 << 32) + (self.time_ms + u64::from(node_id) * 7777) * 1000 - 1_000_000)
+            + Duration::from_micros((1 << 32) + (self.time_ms + u64::from(node_id) * 7777) * 1000 - 2_000_000)
     }
 
     /// Returns the nodes that are slow after `duration_ms`. `get_latencies` gets a node and the time in ms.

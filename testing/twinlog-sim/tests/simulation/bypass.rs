@@ -27,6 +27,7 @@ fn create_config(seed: u64) -> SimulationConfig {
 
 fn start_placed_cluster(config: SimulationConfig) -> Result<Simulation, Violation> {
     let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND)?;
     simulation.run_until("every leader is on its preferred node", SETTLE_TIMEOUT, |simulation| {
         let status = simulation.get_cluster_status()?;
         Ok(status.is_fully_paired() && status.displaced_leader_count == 0)

@@ -33,7 +33,7 @@ async fn start_bypass(
         let replicas = Vec::from_iter(replicas.filter(|(_, replica)| replica.pair_node_ids.contains(&1)));
         let is_bypassing =
             |(node_id, leader): &(u32, ReplicaStatus)| *node_id != 1 && leader.bypasses_peer && leader.tail_protected;
-        leaders = replicas.iter().cloned().filter(is_bypassing).collect();
+        leaders = replicas.iter().filter(|replica| is_bypassing(replica)).cloned().collect();
         !leaders.is_empty() && leaders.len() * 2 == replicas.len()
     })
     .await?;
