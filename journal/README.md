@@ -61,6 +61,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The layers of the shard](node/shard-structure.md)
 - [Beyond one shard thread](node/shard-threads.md)
 - [Where the tail came from](node/tail-latency.md)
+- [Background work takes turns](node/background-turns.md)
 - [Unary calls beyond a node's capacity](node/unary-overload.md)
 
 ## Storage

@@ -23,13 +23,21 @@ The figures are further messages for each append, on virtual time, if calls take
 
 A node that has answered every call late for seconds, and then hangs, is noticed up to 1 s later. Pings keep their rate while a node's window is full and it decides no call, because each answer admits a call of another group.
 
-## The collapse is not shown to be gone
+## The cause of the collapse
 
-Three alternating pairs of debug builds ran 6,000 payments/s with the nodes on four cores, while the machine's load average rose from 120 to 345. **All six collapsed.**
-Of 35,756 payments, 11, 838 and 6,830 succeeded with the old client, and 375, 94 and 5,100 with the new one. The nodes refused 7,400, 9,200 and 68,700 leader queries, against 13,900, 3,600 and 11,900.
-The machine probably lacked the CPU time for the payments alone, so these runs do not compare the clients. They show a second cause: most calls timed out with an unknown outcome, and almost none got `OVERLOADED`.
-A node counts a call's wait from the read of its socket. With 1,000 connections the queue is probably before that read, so the node spends its time on calls that have expired.
-The next step is to count the wait from the previous read of that connection while the thread is saturated, as for [unary calls](../node/unary-overload.md).
+The clients' probes were not the main cause. In a collapse, a node had acknowledged nearly every append, but after 2.2 s on average, although its replication took 7 ms and it refused almost nothing.
+One task passes all replies from the shard to their streams, and Tokio's cooperative budget made it yield after 128 streams. It then waited behind the tasks of 1,000 connections, each of which admitted further calls.
+So its unbounded queue grew, behind every limit on admission. It now takes all waiting replies at once. Our first guess, a queue in the sockets, was wrong: they held under 1 KB.
+
+The four nodes shared two cores, and the load had twelve others, on a busy machine with raised priorities. Successes of 146,816 payments, in alternating runs of 4.9 s:
+
+| Replies | Runs |
+|---|---|
+| 128 streams per turn | 4,041, 19,321, 7,502 |
+| **All** | 124,336, 30,032, 116,166 |
+
+With four cores, the old build collapsed in two of three runs, and the new one in none of two. Half a core per node is too little for 30,000 payments/s from separate connections, at about 75 µs each.
+Calls then still time out instead of getting `OVERLOADED`, because a node counts a wait only from the read of the socket.
 
 ## A hung node and the other groups
 

@@ -48,6 +48,11 @@ impl LongPoll {
         Self { end_time: call.caller.deadline.min(start_time + wait), start_offset, call }
     }
 
+    /// Returns whether the poll is answered at its next turn, even without a record.
+    pub fn has_ended(&self) -> bool {
+        self.call.request.wait_ms == 0
+    }
+
     /// Returns whether a log with these offsets may have something to report.
     pub fn is_due(&self, next_offset: u64, two_copy_offset: u64) -> bool {
         self.start_offset != Some(next_offset)
@@ -271,8 +276,19 @@ impl RequestQueues {
         !self.long_polls.is_empty()
     }
 
-    pub fn take_long_polls(&mut self, is_due: impl Fn(&LongPoll) -> bool) -> Vec<LongPoll> {
-        self.long_polls.extract_if(.., |poll| is_due(poll)).collect()
+    pub fn has_due_long_poll(&self, is_due: impl Fn(&LongPoll) -> bool) -> bool {
+        self.long_polls.iter().any(is_due)
+    }
+
+    /// Ends the wait of the polls whose time is over, and returns whether there are any.
+    pub fn end_long_polls(&mut self, now: MonotonicTime) -> bool {
+        self.long_polls.iter_mut().filter(|poll| poll.end_time <= now).for_each(|poll| poll.call.request.wait_ms = 0);
+        self.has_due_long_poll(LongPoll::has_ended)
+    }
+
+    /// Removes the oldest `max_count` of the selected polls.
+    pub fn take_long_polls(&mut self, max_count: usize, is_due: impl Fn(&LongPoll) -> bool) -> Vec<LongPoll> {
+        self.long_polls.extract_if(.., |poll| is_due(poll)).take(max_count).collect()
     }
 
     /// Makes every call without a decided reply wait for the next leader.

@@ -12,6 +12,7 @@ use twinlog_proto::v1 as api;
 use twinlog_state_machine::CommandEncoder;
 use twinlog_storage::{GroupLog, Storage, StorageError};
 
+use crate::background::BackgroundBudget;
 use crate::calls::NodeCalls;
 use crate::catch_up::CatchUpScheduler;
 use crate::channels::NodeChannels;
@@ -57,6 +58,7 @@ pub(crate) struct ShardContext {
     pub witness: WitnessDriver,
     pub tails: TailHost,
     pub scheduler: GroupScheduler,
+    pub background: BackgroundBudget,
     pub readiness: readiness::Readiness,
     pub encoder: CommandEncoder,
     /// An empty buffer that is reused for the outputs of replicas.

@@ -13,6 +13,7 @@ use twinlog_proto::v1::call_reply::Result as Reply;
 use twinlog_proto::v1::{self as api, ErrorCode, GroupPosition};
 use twinlog_storage::ReadLimits;
 
+use crate::background::BackgroundTask;
 use crate::calls::Caller;
 use crate::context::ShardContext;
 use crate::group::Group;
@@ -32,8 +33,10 @@ const BLOCKED_LEADER_TIMEOUT: Duration = Duration::from_millis(400);
 /// An idle solo leader does not learn that it has been replaced. So its watch ends after this long without a page, and
 /// the consumer's next status makes it prove its leadership.
 const SOLO_LEADER_TIMEOUT: Duration = Duration::from_secs(3);
-/// One loop iteration starts no further reply after this much work, which bounds the delay of commits.
-const MAX_ITERATION_BYTES: usize = MAX_FETCH_BYTES;
+/// The CPU time of a reply, apart from its bytes.
+const REPLY_TIME: Duration = Duration::from_micros(10);
+/// The bytes of a reply that take one microsecond on this thread, which does not encode them.
+const REPLY_BYTES_PER_US: usize = 2 << 10;
 /// The encoding of a page without records. It is also the work of checking one watch.
 const PAGE_OVERHEAD_BYTES: usize = 96;
 /// A page has one record for each such part of the reply's limit, so that small records never exceed that.
@@ -173,18 +176,15 @@ impl FeedTable {
         }
     }
 
-    /// Returns whether [`Self::answer_polls`] has work left.
-    pub fn has_due_sessions(&self) -> bool {
-        !self.due_sessions.is_empty()
-    }
-
     /// Answers the polls that have something to report, in the order in which they became due.
     pub fn answer_polls(&mut self, context: &mut ShardContext, groups: &GroupTable) {
-        let mut work_bytes = 0;
-        while work_bytes < MAX_ITERATION_BYTES
+        let now = context.now.monotonic;
+        while !self.due_sessions.is_empty()
+            && context.background.request_turn(now, BackgroundTask::Feeds)
             && let Some(key) = self.due_sessions.pop_front()
         {
-            work_bytes += self.answer_poll(context, groups, key);
+            let work_us = self.answer_poll(context, groups, key) / REPLY_BYTES_PER_US;
+            context.background.record_work(now, REPLY_TIME + Duration::from_micros(work_us as u64));
         }
     }
 

@@ -98,6 +98,7 @@ impl Shard {
             calls: Default::default(),
             channels: Default::default(),
             scheduler: Default::default(),
+            background: Default::default(),
             readiness: Default::default(),
             encoder: Default::default(),
             replica_outputs: Default::default(),

@@ -1,6 +1,7 @@
 //! Tests of a leader and a follower through the inputs and outputs of their shards.
 
 mod accepted_loss;
+mod background;
 mod copies;
 mod deduplication;
 mod hold_expiry;

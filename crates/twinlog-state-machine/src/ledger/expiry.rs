@@ -122,6 +122,10 @@ impl HoldExpiry {
         }
     }
 
+    pub fn count_batch_timers(&self) -> u32 {
+        self.batch.iter().map(|queue| (queue.numbers.end - queue.numbers.start) as u32).sum()
+    }
+
     /// Visits the keys that the batch needs, as far as `rows` show them.
     pub fn visit_keys(&self, rows: &Rows, mut visit: impl FnMut(RowKey)) {
         self.overdue_hold_id.iter().for_each(|hold_id| visit(RowKey::for_hold(hold_id)));

@@ -34,6 +34,10 @@ use crate::tails::checkpoint::{TailCapture, WrittenTails};
 use crate::{JobClass, OpenMode, PAGE_BYTES};
 
 const GROUPS_PER_POLL: usize = 32;
+/// Encoding this many bytes of states takes about 0.5 ms. A group with many producers has far more.
+const STATE_BYTES_PER_POLL: usize = 128 << 10;
+/// About twice the time of the encoding, in which the writes that have waited for it complete.
+const PAUSE_PER_STATE_BYTE: Duration = Duration::from_nanos(8);
 const PREFETCHED_ENTRY_COUNT: usize = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time that applied entries stay in memory, where retention by age does not see them.
@@ -184,10 +188,21 @@ impl Checkpointer {
         mut captures: Vec<Capture>,
     ) -> Phase {
         let sequence = wal.get_last_sequence();
-        let batch = group_ids.drain(group_ids.len().saturating_sub(GROUPS_PER_POLL)..);
-        captures.extend(batch.filter_map(|group_id| context.replicas.capture_replica(group_id, sequence)));
+        let (min_remaining_count, mut state_bytes) = (group_ids.len().saturating_sub(GROUPS_PER_POLL), 0);
+        while group_ids.len() > min_remaining_count
+            && state_bytes < STATE_BYTES_PER_POLL
+            && let Some(group_id) = group_ids.pop()
+        {
+            let Some(capture) = context.replicas.capture_replica(group_id, sequence) else { continue };
+            state_bytes += capture.checkpoint.state.len();
+            captures.push(capture);
+        }
         if !group_ids.is_empty() {
-            context.timers.request_poll();
+            if state_bytes < STATE_BYTES_PER_POLL {
+                context.timers.request_poll();
+            } else {
+                context.timers.ensure_started(Timer::CheckpointRetry, PAUSE_PER_STATE_BYTE * state_bytes as u32);
+            }
             return Phase::Capturing { group_ids, captures };
         }
         if context.space.is_full() {

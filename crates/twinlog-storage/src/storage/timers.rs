@@ -13,6 +13,7 @@ pub(super) enum Timer {
     SpaceCheck,
     ReadRetry,
     CheckpointDelay,
+    /// Also runs after the capture of large states.
     CheckpointRetry,
     /// The unit of the timeouts of transfers and repairs.
     Tick,

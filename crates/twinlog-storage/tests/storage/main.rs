@@ -2,6 +2,7 @@
 
 mod archives;
 mod catch_up;
+mod checkpoint_turns;
 mod damage_durability;
 mod detached_entries;
 mod directory;

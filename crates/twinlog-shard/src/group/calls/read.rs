@@ -10,12 +10,16 @@ use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{IndexKey, IndexQuery, RowKey};
 use twinlog_storage::{Lookup, ReadLimits, RecordLimits, StorageError};
 
+use crate::background::BackgroundTask;
 use crate::calls::{Call, Caller, DiskRead, LongPoll, UnconfirmedRead, convert_storage_error};
 use crate::context::ShardContext;
 use crate::group::Group;
 
 /// A long poll is never cut below this duration, so that an overloaded node does not get each one again at every tick.
 const MIN_LONG_POLL_DURATION: Duration = Duration::from_secs(1);
+/// The CPU time of a reply to a long poll, most of which is its send.
+const LONG_POLL_REPLY_TIME: Duration = Duration::from_micros(20);
+const LONG_POLLS_PER_TURN: usize = 8;
 
 impl Group {
     pub(super) fn start_read(&mut self, context: &mut ShardContext, call: Call) {
@@ -77,28 +81,42 @@ impl Group {
             }
         }
         if self.calls.has_long_polls() {
-            let next_offset = context.get_log(self.id).get_state().get_next_offset();
-            let two_copy_offset = self.get_two_copy_offset(context);
-            for poll in self.calls.take_long_polls(|poll| poll.is_due(next_offset, two_copy_offset)) {
+            self.serve_due_long_polls(context);
+        }
+    }
+
+    /// Answers the long polls that have something to report or whose time is over, as far as the background budget allows.
+    pub fn serve_due_long_polls(&mut self, context: &mut ShardContext) {
+        let (now, next_offset) = (context.now.monotonic, context.get_log(self.id).get_state().get_next_offset());
+        let two_copy_offset = self.get_two_copy_offset(context);
+        let is_due = |poll: &LongPoll| poll.is_due(next_offset, two_copy_offset) || poll.has_ended();
+        while self.calls.has_due_long_poll(is_due)
+            && context.background.request_turn(now, BackgroundTask::LongPolls(self.id))
+        {
+            for poll in self.calls.take_long_polls(LONG_POLLS_PER_TURN, is_due) {
+                context.background.record_work(now, LONG_POLL_REPLY_TIME);
                 self.serve_read(context, poll.call);
             }
         }
     }
 
-    /// Ends the long polls whose time is over.
+    /// Ends the long polls whose time is over. Only those that cannot wait skip the turns.
     pub(super) fn expire_long_polls(&mut self, context: &mut ShardContext) {
         let (now, is_serving) = (context.now.monotonic, context.lifecycle.is_serving());
         // The shard does not learn of a cancellation, and abandoned polls must not exclude writes for a minute.
         let is_memory_short = context.calls.get_pending_bytes() > context.config.max_pending_call_bytes / 2;
         self.serve_long_polls(context, |poll| {
             let may_end_early = now.duration_since(poll.call.caller.arrived_at) >= MIN_LONG_POLL_DURATION;
-            poll.end_time <= now || !is_serving || (is_memory_short && may_end_early)
+            poll.call.caller.deadline <= now || !is_serving || (is_memory_short && may_end_early)
         });
+        if self.calls.end_long_polls(now) {
+            self.serve_due_long_polls(context);
+        }
     }
 
     /// Answers the selected polls, even without a record.
     pub(super) fn serve_long_polls(&mut self, context: &mut ShardContext, is_due: impl Fn(&LongPoll) -> bool) {
-        for mut poll in self.calls.take_long_polls(is_due) {
+        for mut poll in self.calls.take_long_polls(usize::MAX, is_due) {
             poll.call.request.wait_ms = 0;
             self.serve_read(context, poll.call);
         }

@@ -1,6 +1,7 @@
 //! All that a [`super::LedgerLeader`] may ask of its group and its node.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId, ReadRound, ReadStatus};
 use twinlog_proto::v1::{self as api, ClusterMetadata};
@@ -8,6 +9,7 @@ use twinlog_state_machine::{AppliedState, LedgerState, RowKey, Rows, Transaction
 use twinlog_storage::StorageError;
 
 use super::row_lookup::RowLookup;
+use crate::background::BackgroundTask;
 use crate::calls::{Caller, CreditWaits};
 use crate::channels::NodeChannels;
 use crate::channels::message::ReplyAddress;
@@ -48,6 +50,15 @@ impl<'a> LeaderLog<'a> {
 
     pub fn get_now(&self) -> MonotonicTime {
         self.context.now.monotonic
+    }
+
+    /// Returns whether a batch of hold timers may start. Otherwise the shard resumes the expiry later.
+    pub fn request_expiry_turn(&mut self) -> bool {
+        self.context.background.request_turn(self.get_now(), BackgroundTask::HoldExpiry(self.group.id))
+    }
+
+    pub fn record_background_work(&mut self, cpu_time: Duration) {
+        self.context.background.record_work(self.get_now(), cpu_time);
     }
 
     pub fn get_node_id(&self) -> NodeId {

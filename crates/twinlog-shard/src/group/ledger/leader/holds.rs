@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::task::Poll;
+use std::time::Duration;
 
 use twinlog_state_machine::HoldExpiry;
 use twinlog_storage::ReadId;
@@ -11,6 +12,8 @@ use crate::group::admission::WriteClass;
 
 /// An entry is admitted before its size is known, so it must be small beside the space that a full disk has left.
 const MAX_TIMER_COUNT_ON_FULL_DISK: u64 = 16;
+/// The CPU time of one timer, from its lookup to its commit.
+const TIMER_TIME: Duration = Duration::from_micros(8);
 
 /// The search for open holds at accepted offsets.
 pub(in crate::group::ledger) struct WriteOffScan {
@@ -20,7 +23,7 @@ pub(in crate::group::ledger) struct WriteOffScan {
 
 impl LedgerLeader {
     /// Handles one batch of due timers. The commit of its entry starts the next.
-    pub(super) fn expire_holds(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
+    pub(in crate::group::ledger) fn expire_holds(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
         if !self.is_expiry_due {
             return Some(());
         }
@@ -33,13 +36,14 @@ impl LedgerLeader {
         }
         if !self.expiry_lookup.is_started() {
             self.is_expiry_due = is_due;
-            if !is_due || self.timer_index > log.get_commit_index() {
+            if !is_due || self.timer_index > log.get_commit_index() || !log.request_expiry_turn() {
                 return Some(());
             }
             self.expiry.start_batch(log.get_state().get_ledger(), hold_time_ms);
             if log.has_full_replica() {
                 self.expiry.shorten_batch(MAX_TIMER_COUNT_ON_FULL_DISK);
             }
+            log.record_background_work(TIMER_TIME * self.expiry.count_batch_timers());
         }
         match log.poll_rows(&mut self.expiry_lookup, |rows, visit| self.expiry.visit_keys(rows, visit)) {
             Poll::Pending => {}
