@@ -14,6 +14,7 @@ use crate::checksum::encode_document;
 use crate::documents::{read_mirrored_document, repair_mirrored_document, write_mirrored_document};
 use crate::manifest::{Base, ChainKind, FileId, GroupManifest, Manifest, Series};
 use crate::manifest_extension::Recovery;
+use crate::part::Part;
 use crate::store::BackupStore;
 
 /// That of release 0.5, which drops the extension of a manifest, and misreads the data of a cluster at format version 6.
@@ -22,6 +23,8 @@ const FIRST_FORMAT_VERSION: u32 = 1;
 pub const CURSOR_PREFIX: &str = "backup-";
 /// Bounds the files that one operation has in memory.
 pub(crate) const CONCURRENT_FILE_COUNT: usize = 8;
+/// A partition reads, encodes and writes one file after another, so a process needs several to be busy.
+const PARTITIONS_PER_PART: u32 = 4;
 
 /// The constant properties of a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +47,18 @@ pub struct CreationOptions {
 impl Default for CreationOptions {
     fn default() -> Self {
         Self { backup_id: rand::random(), groups_per_partition: 500 }
+    }
+}
+
+impl CreationOptions {
+    /// Returns the options with which `part_count` processes can copy `group_count` groups.
+    pub fn new_for_parts(group_count: u32, part_count: u32) -> Self {
+        let mut options = Self::default();
+        if part_count > 1 {
+            let groups_per_partition = group_count / part_count / PARTITIONS_PER_PART;
+            options.groups_per_partition = groups_per_partition.clamp(1, options.groups_per_partition);
+        }
+        options
     }
 }
 
@@ -85,7 +100,7 @@ impl Backup {
                 groups_per_partition: options.groups_per_partition,
             };
             let backup = Self { store: store.clone(), descriptor };
-            for chain in backup.iterate_chains() {
+            for chain in backup.iterate_chains(Part::WHOLE) {
                 // Another process can have created the backup meanwhile.
                 let is_usable = chain.create_head().await? || store.read_object(DESCRIPTOR_NAME).await?.is_some();
                 ensure!(is_usable, "{url} is missing, but the files of a backup exist beside it");
@@ -122,6 +137,17 @@ impl Backup {
         format!("{CURSOR_PREFIX}{}", self.descriptor.backup_id)
     }
 
+    /// Fails unless each part of the division of `part` has a partition.
+    pub fn check_part_count(&self, part: Part) -> Result<()> {
+        let (part_count, partition_count) = (part.get_count(), self.count_partitions());
+        ensure!(
+            part_count <= partition_count,
+            "the backup was created with {partition_count} partitions, so it cannot be copied in {part_count} parts. Use \
+             fewer parts, or start a backup with this --part at a new URL"
+        );
+        Ok(())
+    }
+
     pub(crate) fn count_partitions(&self) -> u32 {
         self.descriptor.group_count.div_ceil(self.descriptor.groups_per_partition)
     }
@@ -133,9 +159,9 @@ impl Backup {
         Chain { store: self.store.clone(), backup_id, kind, partition, groups }
     }
 
-    pub(crate) fn iterate_chains(&self) -> impl Iterator<Item = Chain> {
+    pub(crate) fn iterate_chains(&self, part: Part) -> impl Iterator<Item = Chain> {
         let get_chains = |partition| [ChainKind::Log, ChainKind::Base].map(|kind| self.get_chain(kind, partition));
-        (0..self.count_partitions()).flat_map(get_chains)
+        part.select_range(self.count_partitions()).flat_map(get_chains)
     }
 
     /// Reads the last file of each chain.
@@ -200,6 +226,11 @@ impl PartitionState {
             let ranges = series.iter().filter_map(|series| series.get_restorable_times(bases)).collect();
             (group, log.lost_times.iter().fold(ranges, subtract_range))
         })
+    }
+
+    /// Returns whether each group has a snapshot at or after `logical_time`.
+    pub fn has_snapshot_from(&self, logical_time: u64) -> bool {
+        self.iterate_restorable_times().all(|(_, ranges)| ranges.iter().any(|range| *range.end() >= logical_time))
     }
 }
 

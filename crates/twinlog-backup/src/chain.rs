@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::checksum::{encode_document, verify_checksum};
-use crate::data_file::{DataFile, encode_data_file};
+use crate::data_file::{DataFile, decode_manifest, encode_data_file, encode_manifest};
 use crate::documents::{read_document, read_existing_mirrored_document, read_mirrored_document};
 use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
+use crate::part::Part;
 use crate::store::BackupStore;
 
 pub(crate) const FORMAT_VERSION: u32 = 2;
@@ -34,6 +35,9 @@ struct Head {
     /// The log files up to `last_file` have every entry that was committed before this Unix time. 0 if that is unknown.
     #[serde(default)]
     complete_until_ms: u64,
+    /// The output of [`encode_manifest`] for `last_file`, which spares the other parts of a divided backup that file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    manifest: Option<[String; 2]>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -190,15 +194,34 @@ impl Chain {
     }
 
     /// Makes the last file of `state` durable, which another process may have created, and names it in the head.
-    pub async fn write_head(&self, state: &ChainState, complete_until_ms: u64) -> Result<()> {
+    pub async fn write_head(&self, state: &ChainState, complete_until_ms: u64, part: Part) -> Result<()> {
         let head = Head {
             directory: self.get_head_directory(),
             last_file: state.get_file_number(),
             last_file_checksum: state.checksum.clone(),
             complete_until_ms,
+            manifest: (!part.is_whole()).then(|| encode_manifest(&state.manifest)).transpose()?,
         };
         self.store.flush_name(&self.get_file_name(head.last_file)).await?;
         self.store.replace_object(&self.get_head_name(), encode_document(&head)).await
+    }
+
+    /// Returns a recent state of a chain that another process writes. `cached` saves the read of its file.
+    pub async fn load_head_state(&self, cached: ChainState) -> Result<ChainState> {
+        let Head { manifest, last_file_checksum, complete_until_ms, .. } = self.read_head().await?;
+        let state = match manifest {
+            _ if cached.checksum == last_file_checksum => cached,
+            Some([text, extension_text]) => {
+                ChainState::new(decode_manifest(&text, &extension_text)?, last_file_checksum)
+            }
+            None => return self.load_state(Some(cached)).await.map(|(state, _)| state),
+        };
+        ensure!(
+            state.manifest.backup_id == self.backup_id,
+            "{} is of another backup",
+            self.store.get_url(&self.get_head_name())
+        );
+        Ok(ChainState { complete_until_ms, ..state })
     }
 
     /// Returns the state after the last file, and whether the head names that. `cached` saves the read of its file.
@@ -261,12 +284,22 @@ impl Chain {
         Ok(is_corrupt.then_some((head.last_file, head.last_file_checksum)))
     }
 
-    /// Returns the numbers up to that in the head whose files are neither stored nor pruned.
-    pub async fn list_missing_files(&self) -> Result<BTreeSet<u64>> {
+    /// Returns the numbers up to that in the head whose files are neither listed nor pruned.
+    pub async fn list_unlisted_files(&self) -> Result<BTreeSet<u64>> {
         let last_file = self.read_head().await?.last_file;
-        let names = self.store.list_objects(&self.get_directory()).await?;
+        let mut listed_flags = vec![false; last_file as usize + 1];
+        let mark_file = |name: &str| {
+            let number = name.strip_suffix(".parquet").and_then(|digits| digits.parse().ok());
+            let number = number.filter(|number| *number <= last_file && format_file_name(*number) == name);
+            number.into_iter().for_each(|number| listed_flags[number as usize] = true);
+        };
+        self.store.list_objects(&self.get_directory(), mark_file).await?;
         let numbers = self.read_first_needed_file().await?..=last_file;
-        Ok(numbers.filter(|number| !names.contains(&format_file_name(*number))).collect())
+        Ok(numbers.filter(|number| !listed_flags[*number as usize]).collect())
+    }
+
+    pub async fn has_file(&self, number: u64) -> Result<bool> {
+        self.store.has_object(&self.get_file_name(number)).await
     }
 
     /// Each round calls this, and most backups have no marker, so it does not look for the copy of a missing one.
@@ -287,9 +320,14 @@ impl Chain {
 
     /// Returns the file `number` and its items.
     pub async fn read_items(&self, number: u64) -> Result<(DataFile, GroupItems)> {
+        self.read_group_items(number, 0..u32::MAX).await
+    }
+
+    /// Like [`Self::read_items`], but decodes only the items of `groups`.
+    pub async fn read_group_items(&self, number: u64, groups: Range<u32>) -> Result<(DataFile, GroupItems)> {
         let file = self.read_file(number).await?;
-        let result =
-            run_computation(file.byte_count as usize, move || file.decode_items().map(|items| (file, items))).await?;
+        let decode = move |file: DataFile| file.decode_items(groups).map(|items| (file, items));
+        let result = run_computation(file.byte_count as usize, move || decode(file)).await?;
         result.with_context(|| format!("{} is corrupt", self.get_file_url(number)))
     }
 

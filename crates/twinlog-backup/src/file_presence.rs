@@ -2,21 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
 use crate::chain::Chain;
 use crate::manifest::FileId;
+use crate::part::Part;
 
 impl Backup {
-    /// Returns the URL of a missing file that the latest snapshot needs. Fails if the store does.
-    pub async fn find_missing_file(&self) -> Result<Option<String>> {
+    /// Returns the URL of a missing file of `part` that the latest snapshot needs. Fails if the store does.
+    pub async fn find_missing_file(&self, part: Part) -> Result<Option<String>> {
         let list_files = |chain: Chain| async move {
             let create_id = |number| FileId { kind: chain.kind, partition: chain.partition, number };
-            anyhow::Ok(Vec::from_iter(chain.list_missing_files().await?.into_iter().map(create_id)))
+            anyhow::Ok(Vec::from_iter(chain.list_unlisted_files().await?.into_iter().map(create_id)))
         };
-        let lists = stream::iter(Vec::from_iter(self.iterate_chains())).map(list_files).buffered(CONCURRENT_FILE_COUNT);
+        let lists =
+            stream::iter(Vec::from_iter(self.iterate_chains(part))).map(list_files).buffered(CONCURRENT_FILE_COUNT);
         let mut missing_files = BTreeSet::from_iter(lists.try_concat().await?);
         if missing_files.is_empty() {
             return Ok(None);
@@ -27,6 +29,10 @@ impl Backup {
             let planned_files = plan.partitions.into_iter().flat_map(|partition| partition.files);
             missing_files = planned_files.filter(|file_id| missing_files.contains(file_id)).collect();
         }
-        Ok(missing_files.first().map(|file| self.get_chain(file.kind, file.partition).get_file_url(file.number)))
+        let Some(file) = missing_files.first() else { return Ok(None) };
+        let chain = self.get_chain(file.kind, file.partition);
+        let url = chain.get_file_url(file.number);
+        ensure!(!chain.has_file(file.number).await?, "a listing of the store lacks {url}, which exists");
+        Ok(Some(url))
     }
 }

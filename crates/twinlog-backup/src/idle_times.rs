@@ -159,9 +159,18 @@ impl Catalog {
     pub(crate) fn get_min_latest_time(&self) -> u64 {
         let groups = self.partitions.iter().flat_map(|partition| &partition.bases.manifest.groups);
         let bases = groups.flat_map(|group| group.bases.last().into_iter().chain(&group.pending_base));
-        let logs = self.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
-        let recovery_times = logs.filter_map(|group| Some(group.lost_times.last()?.end));
         let settings_time = self.partitions[0].log.manifest.get_settings_time();
-        bases.map(|base| base.logical_time).chain(recovery_times).fold(settings_time, u64::max)
+        bases.map(|base| base.logical_time).chain(self.iterate_recovery_times()).fold(settings_time, u64::max)
+    }
+
+    /// Returns the time of the earliest snapshot that is in the last series of every group, and follows all lost times.
+    pub(crate) fn get_min_current_time(&self) -> u64 {
+        let series_times = self.iterate_last_series().map(|series| series.min_snapshot_time);
+        series_times.chain(self.iterate_recovery_times()).fold(0, u64::max)
+    }
+
+    fn iterate_recovery_times(&self) -> impl Iterator<Item = u64> {
+        let logs = self.partitions.iter().flat_map(|partition| &partition.log.manifest.groups);
+        logs.filter_map(|group| Some(group.lost_times.last()?.end))
     }
 }

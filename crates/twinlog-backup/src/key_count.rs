@@ -1,6 +1,7 @@
 //! Estimates the number of distinct keys of each group, which determines the size of its key index.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use twinlog_state_machine::Command;
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,6 +36,15 @@ impl KeyCounts {
         other.0.into_iter().for_each(|(group, hashes)| self.add_hashes(group, hashes));
     }
 
+    /// Gives each of `groups` the count of a checked one, as an estimate for the other parts of a restore.
+    pub(crate) fn extrapolate_counts(&mut self, checked_groups: Range<u32>, groups: impl Iterator<Item = u32>) {
+        for (group, source_group) in
+            groups.filter(|group| !checked_groups.contains(group)).zip(checked_groups.clone().cycle())
+        {
+            self.0.insert(group, self.0.get(&source_group).cloned().unwrap_or_default());
+        }
+    }
+
     fn add_hashes(&mut self, group: u32, hashes: impl IntoIterator<Item = u64>) {
         let (sample, mut max_hash) = (self.0.entry(group).or_default(), u64::MAX);
         for hash in hashes {
@@ -57,8 +67,6 @@ impl KeyCounts {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::ops::Range;
-
     use twinlog_core::StoredVersion;
     use twinlog_state_machine::{CommandEncoder, CommandHeader, RecordRef};
 

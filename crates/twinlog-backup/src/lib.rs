@@ -16,6 +16,7 @@ mod key_count;
 mod key_expiry;
 mod manifest;
 mod manifest_extension;
+mod part;
 mod plan;
 mod prune;
 mod restore;
@@ -30,10 +31,12 @@ pub use copier::{Cluster, Copier, CopierOptions, CopierStatus};
 pub use data_file::decode_data_file_bytes;
 pub use item::{GroupItems, Item, Payload};
 pub use manifest::{Base, ChainKind, FileId};
+pub use part::{Part, format_parts};
 pub use plan::{GroupPlan, PartitionPlan, RestorePlan};
 pub use prune::PruneSummary;
 pub use restore::{
-    RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, add_items, is_backup_cursor,
+    PartSummary, RestoreOptions, RestoreOutcome, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary,
+    add_items, is_backup_cursor,
 };
 pub use store::{BackupStore, StoreOptions};
 pub use verification::{ProgressCallback, VerificationSummary};

@@ -1,7 +1,7 @@
 //! Selects the files and the items of one snapshot.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Error, Result, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,6 +25,8 @@ pub struct RestorePlan {
 pub struct PartitionPlan {
     logical_time: u64,
     pub groups: BTreeMap<u32, GroupPlan>,
+    /// That of the whole partition, of which `groups` can be a part.
+    pub(crate) group_count: usize,
     /// In the order in which their items apply.
     pub files: Vec<FileId>,
 }
@@ -42,6 +44,32 @@ pub struct GroupPlan {
     /// The idempotency keys of the entries below this index have expired in the snapshot.
     pub(crate) idempotency_start_index: u64,
     pub(crate) series: Series,
+}
+
+impl RestorePlan {
+    /// Returns the plan for the groups that `is_selected` accepts.
+    pub(crate) fn select_groups(&self, is_selected: impl Fn(u32) -> bool) -> Self {
+        let mut partitions = self.partitions.clone();
+        partitions.retain_mut(|PartitionPlan { groups, files, .. }| {
+            groups.retain(|group, _| is_selected(*group));
+            let has_file = |base: Base, file_id: &FileId| (base.first_file..=base.last_file).contains(&file_id.number);
+            let bases = Vec::from_iter(groups.values().filter_map(|group| group.base));
+            files.retain(|file_id| file_id.kind == ChainKind::Log || bases.iter().any(|base| has_file(*base, file_id)));
+            !groups.is_empty()
+        });
+        Self { partitions, ..*self }
+    }
+
+    pub(crate) fn iterate_groups(&self) -> impl Iterator<Item = (&u32, &GroupPlan)> {
+        self.partitions.iter().flat_map(|partition| &partition.groups)
+    }
+}
+
+impl PartitionPlan {
+    pub(crate) fn get_group_range(&self) -> Range<u32> {
+        let mut groups = self.groups.keys().copied();
+        groups.clone().next().unwrap_or(0)..groups.next_back().map_or(0, |group| group + 1)
+    }
 }
 
 impl GroupPlan {
@@ -191,12 +219,13 @@ impl Backup {
             plan.byte_count = base_bytes + get_total_bytes(&last_file.manifest) - skipped_bytes;
         }
         files.extend((first..=last).map(|number| FileId { kind: ChainKind::Log, partition, number }));
-        Ok(PartitionPlan { logical_time, groups, files })
+        Ok(PartitionPlan { logical_time, group_count: groups.len(), groups, files })
     }
 
     /// Returns the items of a file of `plan` that belong to its snapshot. Each has been checked against its checksum.
     pub async fn read_planned_file(&self, plan: &PartitionPlan, file_id: FileId) -> Result<GroupItems> {
-        let (file, mut items) = self.get_chain(file_id.kind, file_id.partition).read_items(file_id.number).await?;
+        let chain = self.get_chain(file_id.kind, file_id.partition);
+        let (file, mut items) = chain.read_group_items(file_id.number, plan.get_group_range()).await?;
         items.retain(|group, items| {
             let Some((source, manifest)) = plan.groups.get(group).zip(file.manifest.get_group(*group)) else {
                 return false;

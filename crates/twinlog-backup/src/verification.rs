@@ -1,6 +1,6 @@
 //! Checks that the files of a backup exist, are intact, and continue each other.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
@@ -8,7 +8,7 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 use twinlog_state_machine::{AppliedState, Command, MAX_BASE_BYTES};
 
-use crate::catalog::{Backup, CONCURRENT_FILE_COUNT, Descriptor};
+use crate::catalog::{Backup, Descriptor};
 use crate::chain::{Chain, ChainState, DESCRIPTOR_NAME, PRUNE_MARKER_NAME, PruneMarker};
 use crate::data_file::DataFile;
 use crate::documents::check_mirrored_document;
@@ -18,7 +18,9 @@ use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest, Series};
 use crate::plan::RestorePlan;
 
 /// The check of a file's items takes about a quarter of the time of their decoding.
-const CONCURRENT_CHECK_COUNT: usize = 3;
+const CONCURRENT_CHECK_COUNT: usize = 2;
+/// A file of release 0.6 takes up to 250 MB while it is decoded.
+const CONCURRENT_READ_COUNT: usize = 4;
 const MAX_LISTED_PROBLEM_COUNT: usize = 20;
 
 /// Receives the number of checked files, and that of all files.
@@ -65,7 +67,7 @@ impl Backup {
         for state in catalog.partitions.iter().flat_map(|partition| [&partition.bases, &partition.log]) {
             let last_id = state.manifest.file_id;
             let first = catalog.pruned.get_chain(&self.get_chain(last_id.kind, last_id.partition)).first_needed_file;
-            files.extend((first..=last_id.number).map(|number| FileId { number, ..last_id }));
+            files.extend((first..=last_id.number).map(|number| (FileId { number, ..last_id }, 0..u32::MAX)));
         }
         let summary = self.verify_files(files, PrunedFiles::Skipped, progress).await?;
         // A concurrent `prune` can have released files and snapshots.
@@ -80,35 +82,41 @@ impl Backup {
         Ok(VerificationSummary { restorable_times, idle_until_ms, groups_with_lost_keys, ..summary })
     }
 
-    /// Checks the files of `plan`.
+    /// Checks the files of `plan`, and the rows of its groups.
     pub async fn verify_plan(&self, plan: &RestorePlan, progress: ProgressCallback<'_>) -> Result<VerificationSummary> {
-        let files = plan.partitions.iter().flat_map(|partition| partition.files.clone()).collect();
+        let files =
+            plan.partitions.iter().flat_map(|plan| plan.files.iter().map(|file| (*file, plan.get_group_range())));
+        let files = files.collect();
         let summary = self.verify_files(files, PrunedFiles::Required, progress).await?;
         Ok(VerificationSummary { restorable_times: vec![plan.logical_time..=plan.logical_time], ..summary })
     }
 
     async fn verify_files(
         &self,
-        files: Vec<FileId>,
+        files: Vec<(FileId, Range<u32>)>,
         pruned_files: PrunedFiles,
         progress: ProgressCallback<'_>,
     ) -> Result<VerificationSummary> {
         let total_count = files.len() as u64;
-        let read_file = |file_id: FileId| async move {
+        let read_file = |(file_id, groups): (FileId, Range<u32>)| async move {
             let chain = self.get_chain(file_id.kind, file_id.partition);
             // A task makes progress while the loop below waits.
-            tokio::spawn(async move { chain.read_items(file_id.number).await.map(|file| (chain, file)) }).await?
+            let read = async move {
+                chain.read_group_items(file_id.number, groups.clone()).await.map(|file| (chain, groups, file))
+            };
+            tokio::spawn(read).await?
         };
         let mut last_state: Option<ChainState> = None;
-        let start_check = |result: Result<(Chain, (DataFile, GroupItems))>| {
-            let check = result.map(|(chain, (file, items))| {
+        let start_check = |result: Result<(Chain, Range<u32>, (DataFile, GroupItems))>| {
+            let check = result.map(|(chain, groups, (file, items))| {
                 let (byte_count, manifest) = (file.byte_count, file.manifest.clone());
                 let previous = last_state.replace(file.into());
                 let previous = previous.filter(|state| state.create_next_manifest().file_id == manifest.file_id);
                 let previous = previous.or_else(|| (manifest.file_id.number == 1).then(|| chain.create_empty_state()));
                 let check = move || {
                     let key_counts = KeyCounts::from_items(&items);
-                    check_file(&chain, previous, &manifest, items).map(|record_count| (record_count, key_counts))
+                    check_file(&chain, previous, &manifest, groups, items)
+                        .map(|record_count| (record_count, key_counts))
                 };
                 (byte_count, spawn_blocking(check))
             });
@@ -117,11 +125,11 @@ impl Backup {
                 anyhow::Ok((byte_count, task.await??))
             }
         };
-        let reads = stream::iter(files.clone()).map(read_file).buffered(CONCURRENT_FILE_COUNT);
+        let reads = stream::iter(files.clone()).map(read_file).buffered(CONCURRENT_READ_COUNT);
         let mut results = reads.map(start_check).buffered(CONCURRENT_CHECK_COUNT);
         let (mut summary, mut problems, mut failed_files) = (VerificationSummary::default(), Vec::new(), Vec::new());
         while let Some(result) = results.next().await {
-            let file_id = files[summary.file_count as usize];
+            let (file_id, _) = files[summary.file_count as usize];
             match result {
                 Ok((byte_count, (record_count, key_counts))) => {
                     summary.key_counts.merge_counts(key_counts);
@@ -151,12 +159,18 @@ impl Backup {
 }
 
 /// Returns the number of records if this is a log file.
-fn check_file(chain: &Chain, previous: Option<ChainState>, manifest: &Manifest, mut items: GroupItems) -> Result<u64> {
+fn check_file(
+    chain: &Chain,
+    previous: Option<ChainState>,
+    manifest: &Manifest,
+    groups: Range<u32>,
+    mut items: GroupItems,
+) -> Result<u64> {
     if let Some(previous) = &previous {
         chain.check_predecessor(previous, manifest)?;
     }
     let (url, mut record_count) = (chain.get_file_url(manifest.file_id.number), 0);
-    for (group, current) in manifest.iterate_groups() {
+    for (group, current) in manifest.iterate_groups().filter(|(group, _)| groups.contains(group)) {
         let items = items.remove(&group).unwrap_or_default();
         let previous = previous.as_ref().and_then(|state| state.manifest.get_group(group));
         let result = match chain.kind {

@@ -10,11 +10,10 @@ use super::base_reader::{BasePart, start_base, start_replacement};
 use super::context::CopierContext;
 use super::file_budget::FileBudget;
 use super::progress::RoundResult;
+use super::read_ahead::ReadWindow;
 use crate::chain::Chain;
 use crate::item::{GroupItems, Item};
 use crate::manifest::{Base, ChainKind, GroupManifest, Series};
-
-const CONCURRENT_GROUP_COUNT: usize = 4;
 
 pub(super) struct BaseWriter {
     context: Arc<CopierContext>,
@@ -79,7 +78,8 @@ impl BaseWriter {
         }
         groups.sort_by_key(|round| (failed_groups.contains(&round.group), round.manifest.pending_base.is_none()));
         let copies = Vec::from_iter(groups.iter_mut().map(|round| round.run_step(context, file_number, &budget)));
-        stream::iter(copies).buffer_unordered(CONCURRENT_GROUP_COUNT).count().await;
+        let read_count = ReadWindow::new(context.progress.borrow().round_trip).get_read_count();
+        stream::iter(copies).buffer_unordered(read_count).count().await;
         let (mut result, mut items) = (RoundResult::default(), GroupItems::new());
         for round in groups {
             if *is_single_run && !round.items.is_empty() {

@@ -12,6 +12,7 @@ use super::progress::Progress;
 use crate::chain::{Chain, ChainState, CorruptFileError};
 use crate::item::GroupItems;
 use crate::manifest::{ChainKind, Manifest};
+use crate::part::Part;
 
 /// The settings of a [`crate::Copier`].
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +25,8 @@ pub struct CopierOptions {
     pub max_file_bytes: u32,
     /// The size of one read. A node's commits wait while it encodes the reply.
     pub page_bytes: u32,
+    /// Selects the partitions that this copier writes.
+    pub part: Part,
 }
 
 impl Default for CopierOptions {
@@ -31,8 +34,9 @@ impl Default for CopierOptions {
         Self {
             interval: Duration::from_secs(10),
             base_interval: Duration::from_hours(7 * 24),
-            max_file_bytes: 128 << 20,
+            max_file_bytes: 64 << 20,
             page_bytes: 256 << 10,
+            part: Part::WHOLE,
         }
     }
 }
@@ -63,7 +67,7 @@ impl CopierContext {
             result => result?,
         };
         if !is_head_current {
-            chain.write_head(&state, state.complete_until_ms).await?;
+            chain.write_head(&state, state.complete_until_ms, self.options.part).await?;
         }
         self.progress.send_modify(|progress| progress.set_chain_state(state.clone()));
         Ok(state)
@@ -82,13 +86,13 @@ impl CopierContext {
     ) -> Result<bool> {
         if manifest == previous.create_next_manifest() && !previous.has_first_version {
             if complete_until_ms != previous.complete_until_ms {
-                chain.write_head(previous, complete_until_ms).await?;
+                chain.write_head(previous, complete_until_ms, self.options.part).await?;
             }
             return Ok(true);
         }
         let Some((state, byte_count)) = chain.create_file(manifest, items).await? else { return Ok(false) };
         tracing::debug!(url = chain.get_file_url(state.get_file_number()), byte_count, "stored a file");
-        chain.write_head(&state, complete_until_ms).await?;
+        chain.write_head(&state, complete_until_ms, self.options.part).await?;
         self.progress.send_modify(|progress| progress.add_file(state, byte_count));
         Ok(true)
     }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use crate::chain::{Chain, ChainState};
 use crate::item::GroupItems;
 use crate::manifest_extension::SkippedFile;
+use crate::part::Part;
 
 /// Moves the head of the log `chain` past its file if that fails its checksum. Returns whether it did.
 pub(super) async fn skip_corrupt_file(chain: &Chain) -> Result<bool> {
@@ -27,5 +28,5 @@ pub(super) async fn skip_corrupt_file(chain: &Chain) -> Result<bool> {
     // Another copier can have created the file, also before the corruption.
     let state: ChainState = chain.read_file(number + 1).await?.into();
     chain.check_predecessor(&corrupt_state, &state.manifest)?;
-    chain.write_head(&state, 0).await.map(|()| true)
+    chain.write_head(&state, 0, Part::WHOLE).await.map(|()| true)
 }

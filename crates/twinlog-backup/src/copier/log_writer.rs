@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::context::CopierContext;
 use super::file_budget::FileBudget;
 use super::progress::RoundResult;
+use super::read_ahead::ReadWindow;
 use super::series_reader::{SeriesPart, SeriesReader};
 use super::skipped_times::NextFile;
 use crate::chain::{Chain, ChainState};
@@ -20,7 +21,6 @@ use crate::item::GroupItems;
 use crate::manifest::Manifest;
 use crate::manifest_extension::set_membership;
 
-const CONCURRENT_READ_COUNT: usize = 4;
 /// The small calls of a phase start this far apart, but none waits for another, whose group may be unavailable.
 const CALL_SPACING: Duration = Duration::from_micros(250);
 
@@ -40,9 +40,9 @@ impl GroupRound<'_> {
             .map_or(0, |part| part.status.unix_ms)
     }
 
-    async fn read_pages(&mut self, budget: &FileBudget) {
+    async fn read_pages(&mut self, budget: &FileBudget, window: &ReadWindow) {
         if let (Some(part), None) = (&mut self.part, &self.failure) {
-            self.failure = self.reader.read_pages(part, budget).await.err();
+            self.failure = self.reader.read_pages(part, budget, window).await.err();
         }
     }
 
@@ -90,12 +90,16 @@ impl LogWriter {
         let (start_time, start_unix_ms) = (Instant::now(), context.cluster.read_unix_ms());
         let mut groups = start_groups(readers, &previous.manifest).await;
         let budget = FileBudget::new(context.options.max_file_bytes);
-        read_groups(&mut groups, *first_reader_index, &budget).await;
+        // A call that has waited for a busy node must not lead to more reads.
+        let round_trip = groups.iter().filter_map(|group| group.reader.round_trip).min().unwrap_or_default();
+        context.progress.send_modify(|progress| progress.round_trip = round_trip);
+        let window = ReadWindow::new(round_trip);
+        read_groups(&mut groups, *first_reader_index, &budget, &window).await;
         let changes = groups.iter().filter_map(|group| Some(group.part.as_ref()?.series.get_required_time()));
-        let logical_time = changes.fold(context.progress.borrow().get_catalog().get_required_time(), u64::max);
+        let logical_time = changes.fold(context.progress.borrow().get_seal_time(), u64::max);
         join_all(groups.iter_mut().zip(iterate_delays()).map(|(group, delay)| group.seal_group(delay, logical_time)))
             .await;
-        read_groups(&mut groups, *first_reader_index, &budget).await;
+        read_groups(&mut groups, *first_reader_index, &budget, &window).await;
         let is_unread = |index: &usize| {
             groups[*index].part.as_ref().is_some_and(|part| part.has_backlog() && part.items.is_empty())
         };
@@ -139,10 +143,10 @@ async fn start_groups<'a>(readers: &'a mut [SeriesReader], manifest: &Manifest) 
     join_all(starts).await
 }
 
-async fn read_groups(groups: &mut [GroupRound<'_>], first_index: usize, budget: &FileBudget) {
+async fn read_groups(groups: &mut [GroupRound<'_>], first_index: usize, budget: &FileBudget, window: &ReadWindow) {
     let (earlier, later) = groups.split_at_mut(first_index);
-    let reads = Vec::from_iter(later.iter_mut().chain(earlier).map(|group| group.read_pages(budget)));
-    stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).count().await;
+    let reads = Vec::from_iter(later.iter_mut().chain(earlier).map(|group| group.read_pages(budget, window)));
+    stream::iter(reads).buffer_unordered(window.get_read_count()).count().await;
 }
 
 /// Returns the manifest and the items of the file after `previous`.

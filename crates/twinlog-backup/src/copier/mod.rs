@@ -7,7 +7,9 @@ mod context;
 mod corrupt_file;
 mod file_budget;
 mod log_writer;
+mod other_parts;
 mod progress;
+mod read_ahead;
 mod series_reader;
 mod skipped_times;
 mod undated_commands;
@@ -26,6 +28,7 @@ pub use self::cluster::Cluster;
 use self::context::CopierContext;
 pub use self::context::CopierOptions;
 use self::log_writer::LogWriter;
+use self::other_parts::{follow_heads, read_logical_time};
 pub use self::progress::CopierStatus;
 use self::progress::{Progress, RoundResult};
 use crate::catalog::{Backup, CONCURRENT_FILE_COUNT};
@@ -38,6 +41,8 @@ const CONCURRENT_BASE_ROUND_COUNT: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The pause between the rounds of a single run.
 const SINGLE_RUN_DELAY: Duration = Duration::from_millis(200);
+/// The pause between the reads of the other parts' heads in a single run.
+const SINGLE_RUN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Copies a cluster to its backup. Any number of copiers may run at once, and each may be dropped at any time.
 #[derive(Clone)]
@@ -62,7 +67,7 @@ enum Writer {
 impl Copier {
     pub fn new(cluster: Arc<dyn Cluster>, backup: Backup, options: CopierOptions) -> Self {
         let (file_permits, progress) =
-            (Semaphore::new(CONCURRENT_FILE_COUNT), watch::Sender::new(Progress::new(&backup)));
+            (Semaphore::new(CONCURRENT_FILE_COUNT), watch::Sender::new(Progress::new(&backup, options.part)));
         Self { backup, context: Arc::new(CopierContext { cluster, options, file_permits, progress }) }
     }
 
@@ -73,23 +78,36 @@ impl Copier {
     /// Returns only an error that no retry can end.
     pub async fn run_continuously(&self) -> Error {
         // The partitions take turns, which spreads the reads evenly.
-        let phase = self.context.options.interval / self.backup.count_partitions();
-        self.run_tasks(|partition| Schedule::Continuous { next_time: Instant::now() + phase * (partition + 1) }).await
+        let CopierOptions { interval, part, .. } = self.context.options;
+        let partitions = part.select_range(self.backup.count_partitions());
+        let get_delay = |partition| interval / partitions.len() as u32 * (partition + 1 - partitions.start);
+        tokio::select! {
+            biased;
+            error = self.run_tasks(|partition| Schedule::Continuous { next_time: Instant::now() + get_delay(partition) }) => error,
+            error = follow_heads(&self.context, &self.backup, interval / 2, None), if !part.is_whole() => error,
+        }
     }
 
-    /// Returns once a snapshot has everything that is committed now. Waits up to `timeout` for a failing group or store.
+    /// Returns once a snapshot has everything that is committed now, or for a part will have it when the others have ended.
+    /// Waits up to `timeout` for a failing group or store.
     pub async fn run_once(&self, timeout: Duration) -> Result<CopierStatus> {
+        let is_whole = self.context.options.part.is_whole();
+        if !is_whole {
+            let time = read_logical_time(&self.context, self.backup.get_descriptor().group_count, timeout).await?;
+            self.context.progress.send_modify(|progress| progress.start_time = time);
+        }
         let mut progress = self.context.progress.subscribe();
         tokio::select! {
             biased;
             result = progress.wait_for(Progress::has_initial_snapshot) => Ok(result?.get_status().clone()),
             error = self.run_tasks(|_| Schedule::Single { timeout }) => Err(error),
+            error = follow_heads(&self.context, &self.backup, SINGLE_RUN_POLL_INTERVAL, Some(timeout)), if !is_whole => Err(error),
         }
     }
 
     async fn run_tasks(&self, create_schedule: impl Fn(u32) -> Schedule) -> Error {
         let (mut tasks, base_permits) = (JoinSet::new(), Arc::new(Semaphore::new(CONCURRENT_BASE_ROUND_COUNT)));
-        for chain in self.backup.iterate_chains() {
+        for chain in self.backup.iterate_chains(self.context.options.part) {
             let (context, schedule) = (self.context.clone(), create_schedule(chain.partition));
             let is_single_run = matches!(schedule, Schedule::Single { .. });
             let writer = match chain.kind {

@@ -1,14 +1,17 @@
 //! Reads what one group's log adds to its series, and moves the cursor that holds the rest.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use tokio::time::Instant;
 use twinlog_proto::v1::{CommitCursorReply, CommitCursorRequest, EntryEpoch, ReadEntriesReply, SealReply, SealRequest};
 use twinlog_state_machine::{ClockReading, Command};
 
 use super::cluster::{GroupClient, get_generation};
 use super::file_budget::FileBudget;
+use super::read_ahead::{PageReader, ReadWindow};
 use super::undated_commands::UndatedCommands;
 use crate::item::{Item, Payload};
 use crate::manifest::{Series, get_logical_time};
@@ -138,18 +141,22 @@ pub(super) struct SeriesReader {
     cursor_name: String,
     /// The generation and the offset of this process's last commit of the cursor.
     cursor_position: Option<(u64, u64)>,
+    /// That of the last call that has started a part.
+    pub round_trip: Option<Duration>,
 }
 
 impl SeriesReader {
     pub fn new(client: GroupClient, cursor_name: String) -> Self {
-        Self { client, cursor_name, cursor_position: None }
+        Self { client, cursor_name, cursor_position: None, round_trip: None }
     }
 
     /// Returns an empty part of the `stored` series, or of a new one if the log does not continue that. `extension`
     /// is from the manifest with `stored`.
     pub async fn start_part(&mut self, stored: Series, extension: &ManifestExtension) -> Result<SeriesPart> {
         let call_start_ms = self.client.cluster.read_unix_ms();
+        let start_time = Instant::now();
         let status = self.client.read_status(stored.last_index).await?;
+        self.round_trip = Some(start_time.elapsed());
         let call_end_ms = self.client.cluster.read_unix_ms();
         let copier_unix_ms = status.unix_ms.max(call_start_ms).min(call_end_ms);
         let series = Series { generation: get_generation(&status), ..stored };
@@ -201,9 +208,10 @@ impl SeriesReader {
     }
 
     /// Extends `part` within `budget`. What precedes a failure is kept.
-    pub async fn read_pages(&self, part: &mut SeriesPart, budget: &FileBudget) -> Result<()> {
+    pub async fn read_pages(&self, part: &mut SeriesPart, budget: &FileBudget, window: &ReadWindow) -> Result<()> {
+        let mut reader = PageReader::new(&self.client, window);
         while part.has_backlog() && !budget.is_exhausted() {
-            let page = self.client.read_page(part.series.last_index, false).await?;
+            let page = reader.read_page(part.series.last_index, part.end_index).await?;
             let is_unchanged = get_generation(&page) == part.series.generation && continues_series(&part.series, &page);
             ensure!(is_unchanged, "a forced recovery or a trim has interrupted the copy");
             part.end_index = part.end_index.min(page.protected_index);

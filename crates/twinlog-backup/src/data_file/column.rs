@@ -1,6 +1,6 @@
 //! The values of one Parquet column in one row group.
 
-use std::vec::IntoIter;
+use std::cell::Cell;
 
 use anyhow::{Context, Result};
 use parquet::data_type::DataType;
@@ -48,21 +48,17 @@ impl<T: DataType> ColumnBuilder<T> {
     }
 }
 
-/// Returns the values of a [`ColumnBuilder`] in order.
+/// Lends the values of a [`ColumnBuilder`] in order.
 pub(super) struct ColumnReader<T: DataType> {
-    values: IntoIter<T::T>,
-    definition_levels: IntoIter<i16>,
-    repetition_levels: IntoIter<i16>,
+    column: ColumnBuilder<T>,
+    value_position: Cell<usize>,
+    level_position: Cell<usize>,
 }
 
 /// An optional column that an older file lacks.
 impl<T: DataType> Default for ColumnReader<T> {
     fn default() -> Self {
-        Self {
-            values: IntoIter::default(),
-            definition_levels: IntoIter::default(),
-            repetition_levels: IntoIter::default(),
-        }
+        Self { column: ColumnBuilder::default(), value_position: Cell::new(0), level_position: Cell::new(0) }
     }
 }
 
@@ -70,32 +66,36 @@ impl<T: DataType> ColumnReader<T> {
     pub fn read_column(row_group: &dyn RowGroupReader, column_index: usize) -> Result<Self> {
         let mut reader = T::get_column_reader(row_group.get_column_reader(column_index)?)
             .with_context(|| format!("column {column_index} has another type"))?;
-        let ColumnBuilder::<T> { mut values, mut definition_levels, mut repetition_levels } = ColumnBuilder::default();
+        let mut column = ColumnBuilder::<T>::default();
+        let ColumnBuilder { values, definition_levels, repetition_levels } = &mut column;
         let row_count = row_group.metadata().num_rows() as usize;
-        reader.read_records(row_count, Some(&mut definition_levels), Some(&mut repetition_levels), &mut values)?;
-        Ok(Self {
-            values: values.into_iter(),
-            definition_levels: definition_levels.into_iter(),
-            repetition_levels: repetition_levels.into_iter(),
-        })
+        reader.read_records(row_count, Some(definition_levels), Some(repetition_levels), values)?;
+        Ok(Self { column, ..Self::default() })
     }
 
-    pub fn take_required(&mut self) -> Result<T::T> {
-        self.values.next().context("a column has fewer values than its row group has rows")
+    #[inline]
+    fn take_value(&self) -> Option<&T::T> {
+        self.column.values.get(self.value_position.replace(self.value_position.get() + 1))
     }
 
-    pub fn take_optional(&mut self) -> Option<T::T> {
-        self.definition_levels.next().filter(|level| *level > 0).and_then(|_| self.values.next())
+    #[inline]
+    pub fn take_required(&self) -> Result<&T::T> {
+        self.take_value().context("a column has fewer values than its row group has rows")
     }
 
-    pub fn take_list(&mut self) -> Vec<T::T> {
-        let mut elements = Vec::new();
-        loop {
-            self.repetition_levels.next();
-            elements.extend(self.take_optional());
-            if self.repetition_levels.as_slice().first() != Some(&1) {
-                return elements;
-            }
+    #[inline]
+    pub fn take_optional(&self) -> Option<&T::T> {
+        let level = self.column.definition_levels.get(self.level_position.replace(self.level_position.get() + 1))?;
+        if *level > 0 { self.take_value() } else { None }
+    }
+
+    #[inline]
+    pub fn take_list(&self) -> &[T::T] {
+        let start = self.value_position.get();
+        self.take_optional();
+        while self.column.repetition_levels.get(self.level_position.get()) == Some(&1) {
+            self.take_optional();
         }
+        self.column.values.get(start..self.value_position.get()).unwrap_or_default()
     }
 }

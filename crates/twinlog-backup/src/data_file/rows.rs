@@ -286,32 +286,30 @@ impl RowGroupBuilder {
 }
 
 /// The values of one row from which its item is decoded.
-struct Row {
+struct Row<'a> {
     group: u32,
     index: u64,
     logical_time: u64,
-    kind: ByteArray,
-    internal: Option<ByteArray>,
+    kind: &'a [u8],
+    internal: Option<&'a [u8]>,
     timestamp_ms: u64,
-    writer: Option<ByteArray>,
-    idempotency_key: Option<ByteArray>,
+    writer: &'a [u8],
+    idempotency_key: &'a [u8],
     offset: Option<u64>,
-    key: Option<ByteArray>,
-    value: Option<ByteArray>,
     headers: Vec<u8>,
-    extension: Option<ByteArray>,
-    /// Without the four fields above.
-    record: RecordRef<'static>,
+    /// Without `headers`.
+    record: RecordRef<'a>,
 }
 
-fn get_bytes(value: &Option<ByteArray>) -> &[u8] {
-    value.as_ref().map_or(&[], ByteArray::data)
+fn get_bytes(value: Option<&ByteArray>) -> &[u8] {
+    value.map_or(&[], ByteArray::data)
 }
 
 impl RowReader {
-    fn take_row(&mut self) -> Result<Row> {
+    #[inline]
+    fn take_row(&self) -> Result<Row<'_>> {
         let (system_key, system_value) = (self.system_key.take_optional(), self.system_value.take_optional());
-        let previous_offset = self.previous_offset.take_optional().map(i64::cast_unsigned);
+        let previous_offset = self.previous_offset.take_optional().map(|offset| offset.cast_unsigned());
         let origin = self.source_group.take_optional().zip(self.sequence.take_optional());
         let mut headers = Vec::new();
         for (key, value) in self.header_keys.take_list().iter().zip(self.header_values.take_list()) {
@@ -322,64 +320,68 @@ impl RowReader {
             group: self.group_id.take_required()?.cast_unsigned(),
             index: self.log_index.take_required()?.cast_unsigned(),
             logical_time: self.logical_time.take_required()?.cast_unsigned(),
-            kind: self.kind.take_required()?,
-            internal: self.internal.take_optional(),
-            timestamp_ms: self.timestamp.take_optional().unwrap_or(0).cast_unsigned(),
-            writer: self.writer.take_optional(),
-            idempotency_key: self.idempotency_key.take_optional(),
-            offset: self.record_offset.take_optional().map(i64::cast_unsigned),
+            kind: self.kind.take_required()?.data(),
+            internal: self.internal.take_optional().map(ByteArray::data),
+            timestamp_ms: self.timestamp.take_optional().map_or(0, |timestamp| timestamp.cast_unsigned()),
+            writer: get_bytes(self.writer.take_optional()),
+            idempotency_key: get_bytes(self.idempotency_key.take_optional()),
+            offset: self.record_offset.take_optional().map(|offset| offset.cast_unsigned()),
             record: RecordRef {
-                is_tombstone: self.tombstone.take_required()?,
-                expires: self.expires.take_required()?,
-                change: self.delta.take_optional().map(|delta| LoggedChange { delta, previous_offset }),
+                key: get_bytes(self.key.take_optional().or(system_key)),
+                value: get_bytes(self.value.take_optional().or(system_value)),
+                extension: get_bytes(self.extension.take_optional()),
+                is_tombstone: *self.tombstone.take_required()?,
+                expires: *self.expires.take_required()?,
+                change: self.delta.take_optional().map(|&delta| LoggedChange { delta, previous_offset }),
                 is_system: system_key.is_some(),
                 origin: origin.map(|(group, sequence)| CreditOrigin {
                     source_group: group.cast_unsigned(),
                     sequence: sequence.cast_unsigned(),
                 }),
-                ..RecordRef::default()
+                headers: &[],
             },
-            key: self.key.take_optional().or(system_key),
-            value: self.value.take_optional().or(system_value),
             headers,
-            extension: self.extension.take_optional(),
         })
     }
 }
 
 /// Adds the items of `row_group` to `items`.
 pub(super) fn decode_items(row_group: &dyn RowGroupReader, items: &mut GroupItems) -> Result<()> {
-    let mut reader = RowReader::read_columns(row_group)?;
-    let mut rows = (0..row_group.metadata().num_rows()).map(|_| reader.take_row()).collect::<Result<Vec<_>>>()?;
-    rows.retain(|row| row.kind.data() != RECOVERY_KIND.as_bytes());
-    let mut encoder = CommandEncoder::default();
-    for rows in rows.chunk_by(|_, next_row| next_row.internal.is_none()) {
-        let Row { group, index, logical_time, .. } = rows[0];
-        let payload = decode_payload(rows, &mut encoder).with_context(|| format!("entry {index} of group {group}"))?;
-        items.entry(group).or_default().push(Item { index, logical_time, payload });
+    let (reader, mut encoder) = (RowReader::read_columns(row_group)?, CommandEncoder::default());
+    let mut finish_item = |rows: &mut Vec<Row<'_>>| {
+        if let Some(&Row { group, index, logical_time, .. }) = rows.first() {
+            let payload =
+                decode_payload(rows, &mut encoder).with_context(|| format!("entry {index} of group {group}"))?;
+            items.entry(group).or_default().push(Item { index, logical_time, payload });
+        }
+        rows.clear();
+        Ok(())
+    };
+    let mut item_rows = Vec::new();
+    for _ in 0..row_group.metadata().num_rows() {
+        let row = reader.take_row()?;
+        if row.internal.is_some() {
+            finish_item(&mut item_rows)?;
+        }
+        if row.kind != RECOVERY_KIND.as_bytes() {
+            item_rows.push(row);
+        }
     }
-    Ok(())
+    finish_item(&mut item_rows)
 }
 
-fn decode_payload(rows: &[Row], encoder: &mut CommandEncoder) -> Result<Payload> {
+fn decode_payload(rows: &[Row<'_>], encoder: &mut CommandEncoder) -> Result<Payload> {
     let [first_row @ Row { internal: Some(internal), .. }, ..] = rows else { bail!("its first row is missing") };
-    let internal = internal.data();
-    if first_row.kind.data() == STATE_KIND.as_bytes() {
+    if first_row.kind == STATE_KIND.as_bytes() {
         return Ok(Payload::State(Bytes::copy_from_slice(internal)));
     }
     let Command::Append { header, records } = Command::parse(internal)? else {
         Command::verify(internal)?;
         return Ok(Payload::Command(Bytes::copy_from_slice(internal)));
     };
-    let (offsets, writer) = (records.get_offsets(), get_bytes(&first_row.writer));
-    let header = replace_fields(header, first_row.timestamp_ms, writer, get_bytes(&first_row.idempotency_key));
-    let records = rows.iter().filter_map(|row| {
-        let (key, value) = (get_bytes(&row.key), get_bytes(&row.value));
-        Some((
-            row.offset?,
-            RecordRef { key, value, headers: &row.headers, extension: get_bytes(&row.extension), ..row.record },
-        ))
-    });
+    let (offsets, writer) = (records.get_offsets(), first_row.writer);
+    let header = replace_fields(header, first_row.timestamp_ms, writer, first_row.idempotency_key);
+    let records = rows.iter().filter_map(|row| Some((row.offset?, RecordRef { headers: &row.headers, ..row.record })));
     let mut next_offset = offsets.start;
     for (offset, record) in records.clone() {
         let previous_offset = record.change.and_then(|change| change.previous_offset);

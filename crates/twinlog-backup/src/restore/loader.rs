@@ -11,10 +11,11 @@ use twinlog_state_machine::{CommandEncoder, RestoreStream, RestoreStreamError};
 
 use super::progress::RestoreStage;
 use super::target::{Target, get_phase};
-use crate::catalog::CONCURRENT_FILE_COUNT;
 use crate::{Backup, CURSOR_PREFIX, GroupPlan, Item, PartitionPlan, Payload, RestorePlan};
 
-const CONCURRENT_PARTITION_COUNT: usize = 8;
+/// A file of release 0.6 takes up to 250 MB while it is decoded.
+const CONCURRENT_FILE_COUNT: usize = 6;
+const CONCURRENT_PARTITION_COUNT: usize = 3;
 const CONCURRENT_GROUPS_PER_PARTITION: usize = 32;
 /// The incomplete requests of a partition's groups take this much memory, within the two limits below.
 const PARTITION_BUFFER_BYTES: usize = 32 << 20;
@@ -58,7 +59,8 @@ fn create_streams(
     begin_replies: &[RestoreReply],
     format_version: StoredVersion,
 ) -> BTreeMap<u32, RestoreStream> {
-    let batch_bytes = (PARTITION_BUFFER_BYTES / plan.groups.len()).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+    // The size of the commands with a base's state depends on this, so it must be the same for any part of the partition.
+    let batch_bytes = (PARTITION_BUFFER_BYTES / plan.group_count).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
     let streams = plan.groups.iter().map(|(&group, plan)| {
         let position = begin_replies[group as usize].state.and_then(|state| state.position).unwrap_or_default();
         (group, plan.create_stream(batch_bytes, position.command_count).with_format_version(format_version))

@@ -2,7 +2,6 @@
 
 mod directory;
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum, S3ConditionalPut};
 use object_store::local::LocalFileSystem;
 use object_store::{
     ClientConfigKey, Error, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutOptions, path::Path,
@@ -120,6 +119,14 @@ impl BackupStore {
         result.with_context(|| format!("cannot read {}", self.get_url(name)))
     }
 
+    /// Returns whether `name` exists. Unlike that of a `HEAD`, the 404 of this request has the store's error code.
+    pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
+        match limit_duration(self.objects.get(&self.get_path(name))).await? {
+            Err(Error::NotFound { .. }) => Ok(false),
+            result => result.map(|_| true).with_context(|| format!("cannot read {}", self.get_url(name))),
+        }
+    }
+
     /// Returns whether `name` is known to have a version ID, with which a bucket keeps it after its deletion.
     pub(crate) async fn has_version(&self, name: &str) -> bool {
         self.is_s3
@@ -128,14 +135,14 @@ impl BackupStore {
                 .is_ok_and(|result| result.is_ok_and(|object| object.version.is_some_and(|id| id != "null")))
     }
 
-    /// Returns the last components of the names in `directory_name`.
-    pub(crate) async fn list_objects(&self, directory_name: &str) -> Result<BTreeSet<String>> {
+    /// Visits the last components of the names in `directory_name`. A proxy's page counts as an empty listing.
+    pub(crate) async fn list_objects(&self, directory_name: &str, mut visit_name: impl FnMut(&str)) -> Result<()> {
         let list = async {
-            let (mut objects, mut names) = (self.objects.list(Some(&self.get_path(directory_name))), BTreeSet::new());
+            let mut objects = self.objects.list(Some(&self.get_path(directory_name)));
             while let Some(object) = limit_duration(objects.try_next()).await?? {
-                names.extend(object.location.filename().map(str::to_owned));
+                object.location.filename().into_iter().for_each(&mut visit_name);
             }
-            self.use_directory(|_| Ok(())).await.map(|_| names)
+            self.use_directory(|_| Ok(())).await.map(drop)
         };
         list.await.with_context(|| format!("cannot list {}", self.get_url(directory_name)))
     }
@@ -306,6 +313,10 @@ fn open_bucket(bucket: &str, options: StoreOptions) -> Result<Arc<dyn ObjectStor
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true");
     }
     twinlog_witness::install_tls_provider();
+    if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+        // A bucket with a default Object Lock retention rejects a write without a checksum.
+        builder = builder.with_checksum_algorithm(Checksum::SHA256);
+    }
     let builder = builder.with_bucket_name(bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
     Ok(Arc::new(builder.with_http_connector(RedactingConnector(CheckedConnector)).build()?))
 }

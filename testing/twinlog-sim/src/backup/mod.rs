@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle};
-use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CopierStatus, CreationOptions};
+use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CopierStatus, CreationOptions, Part};
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
@@ -102,6 +102,8 @@ pub(crate) struct SimulatedBackup {
     backup: Backup,
     cluster: Arc<SimulatedCluster>,
     options: CopierOptions,
+    /// Those of `copiers`, which either share the groups or both copy all.
+    parts: [Part; 2],
     copiers: [Option<JoinHandle<anyhow::Error>>; 2],
     /// The copier that runs after the faults, until the operator stops it.
     last_copier: Option<Copier>,
@@ -127,7 +129,11 @@ impl SimulatedBackup {
             base_interval: Duration::from_secs(choose(&mut random, &[1, 4, 3600])),
             max_file_bytes: choose(&mut random, &[16 << 10, 64 << 10]),
             page_bytes: choose(&mut random, &[1 << 10, 16 << 10]),
+            part: Part::WHOLE,
         };
+        let can_divide = backup.check_part_count(Part::new(1, 2)?).is_ok();
+        let part_count = if can_divide && seed % 2 == 1 { 2 } else { 1 };
+        let parts = [Part::new(1, part_count)?, Part::new(part_count, part_count)?];
         let (calls, queued_calls) = mpsc::channel();
         let (cluster, (copiers, running_calls, restorable_times)) =
             (Arc::new(SimulatedCluster { metadata: metadata.into(), unix_ms: 0.into(), calls }), Default::default());
@@ -139,6 +145,7 @@ impl SimulatedBackup {
             backup,
             cluster,
             options,
+            parts,
             copiers,
             last_copier: None,
             queued_calls,
@@ -162,7 +169,8 @@ impl SimulatedBackup {
             if let Some(task) = self.copiers[index].take_if(|_| self.random.random_ratio(1, 750)) {
                 task.abort();
             } else if self.copiers[index].is_none() && self.random.random_ratio(1, 500) {
-                let copier = self.create_copier();
+                let options = CopierOptions { part: self.parts[index], ..self.options };
+                let copier = Copier::new(self.cluster.clone(), self.faulty_backup.clone(), options);
                 self.copiers[index] = Some(self.runtime.spawn(async move { copier.run_continuously().await }));
             }
         }

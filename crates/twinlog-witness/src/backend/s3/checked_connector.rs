@@ -28,7 +28,9 @@ impl HttpConnector for CheckedConnector {
 
 fn build_client(options: &ClientOptions) -> reqwest::Result<reqwest::Client> {
     let get_option = |key| options.get_config_value(&key);
-    let is_set = |key| get_option(key).as_deref() == Some("true");
+    // These are the spellings that `object_store` accepts.
+    let is_true = |text: String| ["1", "true", "on", "yes", "y"].contains(&text.to_ascii_lowercase().as_str());
+    let is_set = |key| get_option(key).is_some_and(is_true);
     let mut builder = create_client_builder(options)
         .tls_danger_accept_invalid_certs(is_set(ClientConfigKey::AllowInvalidCertificates));
     if is_set(ClientConfigKey::NoSystemCertificates) {
@@ -56,7 +58,7 @@ impl HttpService for CheckedService {
         bypass_caches(&mut request);
         let response = self.0.execute(request.clone()).await?;
         if response.status() != StatusCode::NOT_FOUND {
-            return if request.method() == Method::PUT {
+            return if matches!(*request.method(), Method::PUT | Method::DELETE) {
                 check_success(&request, response).await
             } else {
                 Ok(response)

@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
 use twinlog_backup::{
-    RestoreOptions, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary, format_logical_time,
+    Part, PartSummary, RestoreOptions, RestoreOutcome, RestoreProgress, RestoreStage, RestoreStatus, RestoreSummary,
+    format_logical_time, format_parts,
 };
 use twinlog_client::Client;
 use twinlog_cluster::AdminClient;
@@ -38,6 +40,9 @@ pub struct Arguments {
     // An age is not accepted, because a repeated command must name the same snapshot.
     #[arg(long, value_name = "TIME", value_parser = parse_snapshot_time_ms)]
     until: Option<u64>,
+    /// Load only this share of the groups. Run each number from 1 to COUNT, on any machines. The last one opens the cluster
+    #[arg(long, value_name = "NUMBER/COUNT", default_value_t = Part::WHOLE)]
+    part: Part,
     /// Stop once a group has been unavailable, or on one copy, for this long
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -65,11 +70,14 @@ struct Report {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { from, until, timeout, skip_disk_check, allow_lost_keys, store, output, cluster } = arguments;
+    let Arguments { from, until, part, timeout, skip_disk_check, allow_lost_keys, store, output, cluster } = arguments;
     let (start_time, progress) = (Instant::now(), Arc::<RestoreProgress>::default());
     let (backup, client) = (store.open_backup(&from).await?, cluster.connect_client(CONNECT_TIMEOUT).await?);
     // The nodes clear the flag once a restore has opened all groups.
-    if !client.get_metadata().created_for_restore && !has_begun_restore(&client, timeout.min(CONNECT_TIMEOUT)).await {
+    if part.is_whole()
+        && !client.get_metadata().created_for_restore
+        && !has_begun_restore(&client, timeout.min(CONNECT_TIMEOUT)).await
+    {
         eprintln!(
             "warning: the cluster was created without --for-restore. Until the restore has locked it, it answers clients \
              as an empty ledger, and declines the retry of a paid transfer"
@@ -80,12 +88,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         group_timeout: timeout,
         skips_disk_check: skip_disk_check,
         allows_lost_keys: allow_lost_keys,
+        part,
     };
-    let summary = tokio::select! {
+    let outcome = tokio::select! {
         result = backup.restore_cluster(&client, options, progress.clone()) => result?,
         never = print_progress(&progress) => match never {},
     };
     let duration_s = start_time.elapsed().as_secs_f64();
+    let summary = match outcome {
+        RestoreOutcome::Finished(summary) => summary,
+        RestoreOutcome::PartLoaded(summary) => return print_part_summary(part, summary, duration_s, output),
+    };
     if !output.json {
         print_summary(summary, duration_s)?;
     }
@@ -184,6 +197,28 @@ fn print_summary(summary: RestoreSummary, duration_s: f64) -> anyhow::Result<()>
          the groups are in generation {generation}: offsets that were read after the snapshot now name other records",
         format_logical_time(logical_time),
         sent_bytes / 1_000_000
+    ))
+}
+
+fn print_part_summary(
+    part: Part,
+    summary: PartSummary,
+    duration_s: f64,
+    output: OutputArguments,
+) -> anyhow::Result<()> {
+    let PartSummary { logical_time, sent_bytes, missing_parts } = summary;
+    if output.json {
+        let missing_parts = Vec::from_iter(missing_parts.iter().map(Part::to_string));
+        return print_json(&json!({
+            "logical_time": logical_time, "sent_bytes": sent_bytes, "duration_s": duration_s, "missing_parts": missing_parts
+        }));
+    }
+    print_line(format_args!(
+        "loaded part {part} of the snapshot at {}, and sent {} MB in {duration_s:.1} s\n\
+         the cluster stays locked until these have finished too: {}",
+        format_logical_time(logical_time),
+        sent_bytes / 1_000_000,
+        format_parts(&missing_parts)
     ))
 }
 

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use twinlog_backup::{
-    Backup, BackupStore, Copier, CopierOptions, CopierStatus, CreationOptions, StoreOptions, format_logical_time,
+    Backup, BackupStore, Copier, CopierOptions, CopierStatus, CreationOptions, Part, StoreOptions, format_logical_time,
 };
 use twinlog_net::{LogOptions, Network, TlsOptions, initialize_logging, listen_for_server_signals};
 
@@ -32,10 +32,13 @@ pub struct Arguments {
     /// Exit once the backup can restore everything that is committed now
     #[arg(long)]
     once: bool,
-    /// With --once, how long to wait for an unavailable group, a second copy or a failing store
+    /// Copy only this share of the groups. Run each number from 1 to COUNT at the same time, on any machines
+    #[arg(long, value_name = "NUMBER/COUNT", default_value_t = Part::WHOLE)]
+    part: Part,
+    /// With --once, how long to wait for an unavailable group, a second copy, a failing store or another part
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// The time between two files of the same 500 groups. The lag is up to twice this
+    /// The time between two files of the same groups. The lag is up to twice this
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_interval)]
     interval: Duration,
     /// The time between two copies of the live keys, at which a restore can start
@@ -64,19 +67,27 @@ fn parse_interval(text: &str) -> anyhow::Result<Duration> {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { to, once, timeout, interval, base_interval, metrics_address, insecure, .. } = arguments;
+    let Arguments { to, once, part, timeout, interval, base_interval, metrics_address, insecure, .. } = arguments;
     initialize_logging(&arguments.log)?;
     // An operator's certificate is not valid for a server.
     let network = Network::new(&TlsOptions::default())?.with_insecure(insecure);
     let listener = listen_for_monitoring(&network, metrics_address).await?;
     let client = arguments.cluster.connect_client(CONNECT_TIMEOUT).await?;
     let store = BackupStore::open(&to, StoreOptions { creates_directory: true, ..arguments.store.get_options() })?;
-    let backup = Backup::open_or_create(store, &client.get_metadata(), CreationOptions::default()).await?;
+    let metadata = client.get_metadata();
+    let (group_count, part_count) = (metadata.groups.len() as u32, part.get_count());
+    ensure!(part_count <= group_count, "--part has {part_count} parts, but the cluster has only {group_count} groups");
+    let backup =
+        Backup::open_or_create(store, &metadata, CreationOptions::new_for_parts(group_count, part_count)).await?;
+    backup.check_part_count(part)?;
     let cursor = backup.get_cursor_name();
-    let copier =
-        Copier::new(Arc::new(client), backup.clone(), CopierOptions { interval, base_interval, ..Default::default() });
+    let copier = Copier::new(
+        Arc::new(client),
+        backup.clone(),
+        CopierOptions { interval, base_interval, part, ..Default::default() },
+    );
     if once {
-        check_files(&backup, timeout).await?;
+        check_files(&backup, part, timeout).await?;
         return print_result(&copier.run_once(timeout).await?, &cursor, arguments.output);
     }
     let termination = listen_for_server_signals()?;
@@ -85,17 +96,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     tokio::select! {
         _ = termination => Ok(()),
         error = copier.run_continuously() => Err(error),
-        Err(error) = check_files_periodically(&backup) => Err(error),
+        Err(error) = check_files_periodically(&backup, part) => Err(error),
         Err(error) = monitor.serve_metrics(listener) => Err(error),
         Err(error) = monitor.print_status_lines(), if arguments.output.json => Err(error),
     }
 }
 
 /// Fails if the latest snapshot lacks a file, or if the store fails for `timeout`.
-async fn check_files(backup: &Backup, timeout: Duration) -> anyhow::Result<()> {
+async fn check_files(backup: &Backup, part: Part, timeout: Duration) -> anyhow::Result<()> {
     let start_time = Instant::now();
     loop {
-        match backup.find_missing_file().await {
+        match backup.find_missing_file(part).await {
             Ok(None) => return Ok(()),
             Ok(Some(url)) => bail!(
                 "{url} is missing, and the latest snapshot needs it: repair it from a copy, or start a backup at a new \
@@ -109,9 +120,9 @@ async fn check_files(backup: &Backup, timeout: Duration) -> anyhow::Result<()> {
     }
 }
 
-async fn check_files_periodically(backup: &Backup) -> anyhow::Result<()> {
+async fn check_files_periodically(backup: &Backup, part: Part) -> anyhow::Result<()> {
     loop {
-        check_files(backup, Duration::MAX).await?;
+        check_files(backup, part, Duration::MAX).await?;
         sleep(FILE_CHECK_INTERVAL).await;
     }
 }

@@ -69,6 +69,7 @@ async fn restore_has_only_the_surviving_history_and_continues_its_repair() {
         group_timeout: CONDITION_TIMEOUT,
         skips_disk_check: false,
         allows_lost_keys: false,
+        part: twinlog_backup::Part::WHOLE,
     };
     let stored_backup = Backup::open(BackupStore::open(&backup.url, Default::default()).unwrap()).await.unwrap();
     stored_backup.restore_cluster(&client, options, Default::default()).await.unwrap();

@@ -1,5 +1,7 @@
 //! Loses a cluster under a load of transfers and holds, and restores it from a directory or from MinIO.
 
+mod parts;
+
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
