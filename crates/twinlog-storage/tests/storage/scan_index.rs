@@ -213,3 +213,21 @@ fn scans_match_the_log_while_keys_change_their_kind() {
         assert!(node.get_metric("scan_index_bytes") > 0, "seed is {seed}");
     }
 }
+
+#[test]
+fn balance_that_returns_after_its_loss_is_scanned() {
+    let mut pair = NodePair::new_at_version(0, StorageConfig::new_for_simulation(), ClusterVersion::V6);
+    let account = RecordRef { key: b"account/dormant", value: b"77", ..RecordRef::default() };
+    commit_records(&mut pair.nodes[0], &mut pair.log, &[account]);
+    commit_payments(&mut pair.nodes[0], &mut pair.log, 100);
+    pair.transfer_snapshot();
+    pair.flip_bit_in(0, b"account/dormant77");
+    pair.nodes[0].run_for(Duration::from_secs(400));
+    pair.nodes.iter_mut().for_each(|node| node.storage.raise_format_version(ClusterVersion::V7));
+    pair.nodes[0].run_for(Duration::from_secs(5));
+    assert!(
+        !pair.nodes[0].storage.list_lost_offsets(GROUP).is_empty() && pair.nodes[0].get_metric("scan_index_bytes") > 0
+    );
+    pair.run_until(|pair| pair.nodes[0].storage.list_lost_offsets(GROUP).is_empty());
+    measure_scans(&mut pair.nodes[0], &pair.disks[0], &pair.log);
+}

@@ -1,12 +1,13 @@
 //! Scans of the latest records, while the log changes between and within their pages.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::GroupId;
 use twinlog_state_machine::ScanScope;
 use twinlog_storage::{
-    Event, JobClass, JobResult, ReadLimits, Record, ScanPage, ScanQuery, SimulatedFileSystem, StorageError,
+    Event, JobClass, JobResult, ReadLimits, Record, ScanPage, ScanQuery, SimulatedFileSystem, StorageConfig,
+    StorageError,
 };
 
 use crate::model::ModelLog;
@@ -199,4 +200,18 @@ fn scans_use_at_most_two_read_threads_and_their_queue_is_bounded() {
     node.run_jobs();
     let pages = node.events.iter().filter(|event| matches!(event, Event::KeysScanned { result: Ok(_), .. }));
     assert_eq!(pages.count(), accepted_count);
+}
+
+#[test]
+fn pages_are_short_only_while_the_node_appends() {
+    let config = StorageConfig { scan_lookup_duration: Duration::from_secs(60), ..StorageConfig::new_for_simulation() };
+    let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), config, 0);
+    let mut log = node.create_group(GROUP);
+    let records = Vec::from_iter((0..3000).map(|number| (format_key(number), Some(Vec::new()))));
+    node.commit_entry(GROUP, log.push_records(&records, None));
+    node.run_checkpoint();
+    let query = ModelScan::new("", ReadLimits { max_records: 5000, max_bytes: usize::MAX }).get_query();
+    node.storage.scan_keys(GROUP, query.clone()).unwrap();
+    node.put_keys(GROUP, &mut log, [5000]);
+    assert_eq!([(); 2].map(|()| node.scan_keys(GROUP, query.clone()).unwrap().records.len()), [1024, 3000]);
 }

@@ -118,6 +118,8 @@ pub(super) struct ReadQueue {
     /// Pages of scans that have not started. They hold no data.
     waiting_scans: VecDeque<PendingRead>,
     active_scan_count: usize,
+    /// Set if the node has appended entries during the last page of a scan. Pages are then small, and one runs at a time.
+    has_competing_writes: bool,
 }
 
 impl ReadQueue {
@@ -134,9 +136,13 @@ impl ReadQueue {
     }
 
     fn activate_scans(&mut self) {
-        while self.active_scan_count < MAX_ACTIVE_SCAN_COUNT
-            && let Some(read) = self.waiting_scans.pop_front()
+        let max_count = if self.has_competing_writes { 1 } else { MAX_ACTIVE_SCAN_COUNT };
+        while self.active_scan_count < max_count
+            && let Some(mut read) = self.waiting_scans.pop_front()
         {
+            if let (Request::Scan(scan), true) = (&mut read.request, self.has_competing_writes) {
+                scan.shorten_page();
+            }
             self.active_scan_count += 1;
             self.ready.push_back(read);
         }
@@ -403,6 +409,7 @@ impl ReadQueue {
                 let result =
                     status.and_then(|()| advance_scan(context, group_id, scan, is_same_replica)).transpose()?;
                 self.active_scan_count -= 1;
+                self.has_competing_writes = context.counters.appended_entries != scan.appended_entry_count;
                 self.activate_scans();
                 Some(Event::KeysScanned { read_id, result })
             }

@@ -35,6 +35,8 @@ const MAX_EXAMINED_BYTES: usize = 4 << 20;
 const MAX_EXAMINED_RECORD_COUNT: usize = 65_536;
 /// Bounds the time that the shard spends on handing entries of the memtable to a job.
 const MAX_MEMORY_ENTRY_COUNT: usize = 2048;
+/// Commits wait about 0.15 µs for each record of a page.
+const SHORT_PAGE_RECORD_COUNT: usize = 1024;
 /// Batches of lookups double from this size. Larger ones share more pages of the key index.
 const FIRST_LOOKUP_COUNT: usize = 16;
 /// Sizes the disk reads of a page with a low `max_records`.
@@ -44,6 +46,8 @@ const TYPICAL_RECORD_BYTES: usize = 512;
 pub(super) struct ScanRead {
     query: ScanQuery,
     step: Step,
+    /// That of the node when the page was requested.
+    pub appended_entry_count: u64,
 }
 
 #[derive(Default)]
@@ -88,7 +92,8 @@ impl ReadQueue {
         query: ScanQuery,
     ) -> Result<ReadId, StorageError> {
         check_position(context.replicas.get_log(group_id)?, query.position)?;
-        self.defer_scan(context, group_id, Request::Scan(ScanRead { query, step: Step::Start }))
+        let read = ScanRead { query, step: Step::Start, appended_entry_count: context.counters.appended_entries };
+        self.defer_scan(context, group_id, Request::Scan(read))
     }
 }
 
@@ -245,6 +250,10 @@ impl ScanQuery {
 }
 
 impl ScanRead {
+    pub fn shorten_page(&mut self) {
+        self.query.limits.max_records = self.query.limits.max_records.min(SHORT_PAGE_RECORD_COUNT);
+    }
+
     pub fn needs_key_index(&self) -> bool {
         matches!(self.step, Step::LookUp { .. })
     }
