@@ -11,6 +11,8 @@ A merchant saw `credit 25 from group 52`. A consumer got five records for each t
 | Where is the event stored? | Nowhere. A read derives it from the entry, which has the key, the debit, the holds and the credits. | A further record for each transfer |
 | How does a decline reach the feed? | As an append of one system record, whose result is the refusal. It takes an offset. | Events between offsets: a cursor could not name a position between two declines. |
 
+A credit that a rejected credit funds has no payer. With the hold's key, the refund of a rejected refund went to the first payee. The first payer would lack its group, which comes from the hold's ID.
+
 A decline of a plain append stays a refusal without an offset.
 
 ## Where features meet

@@ -70,7 +70,7 @@ impl Hold {
         Credit { group, headers: self.headers.clone(), ..credit }
     }
 
-    /// Returns the payer of a rejected credit, if the caller may read it and the debit has format version 7.
+    /// Returns the payer of a rejected credit, if the caller may read it, the debit has format version 7 and is no refund.
     pub fn get_payer(&self) -> Option<&Bytes> {
         self.debit.as_ref().map(|debit| &debit.payer).filter(|payer| !payer.is_empty())
     }

@@ -130,6 +130,7 @@ impl<'a> Transfer<'a> {
             return Err(Refusal::HoldExists);
         }
         let mut outcome = TransferOutcome::default();
+        let mut is_from_rejected_credit = false;
         let (source, is_in_ledger) = match funding {
             Funding::Payer(payer) => {
                 let is_in_ledger = transaction.find_ledger(&payer.key, &self.request.credits)?.is_some();
@@ -146,6 +147,7 @@ impl<'a> Transfer<'a> {
                 if is_in_ledger {
                     transaction.check_hold_account(hold, self.request)?;
                 }
+                is_from_rejected_credit = hold.deadline_ms == 0 || !hold.credit.debit.is_empty();
                 // A rejected credit logs no record of its account, which could show the new hold.
                 let source = CreditRef { is_in_ledger: is_in_ledger && hold.deadline_ms > 0, ..hold.credit };
                 self.count_new_hold(transaction, source);
@@ -167,7 +169,9 @@ impl<'a> Transfer<'a> {
         let mut buffer = Vec::with_capacity(128);
         if transaction.header.format_version >= StoredVersion::V7 {
             let timestamp_ms = transaction.header.timestamp_ms;
-            DebitRef { timestamp_ms, payer: source.key, reference: self.reference }.encode(&mut buffer);
+            // That amount was never in the hold's account, to which the refund of a rejected refund would otherwise go.
+            let payer = if is_from_rejected_credit { &[] } else { source.key };
+            DebitRef { timestamp_ms, payer, reference: self.reference }.encode(&mut buffer);
         }
         let debit_bytes = buffer.len();
         for (credit, &destination_group) in self.request.credits.iter().zip(&self.destination_groups) {

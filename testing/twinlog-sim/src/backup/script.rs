@@ -6,6 +6,9 @@ use twinlog_state_machine::AppliedState;
 use super::{BackupCheck, SimulatedBackup, convert_error, replay::ReplayedGroup};
 use crate::{Simulation, Violation, clock::convert_to_unix_ms};
 
+/// On one copy each page waits for the witness, so smaller pages would not carry the entries of a load of transfers.
+const MIN_CONTINUOUS_PAGE_BYTES: u32 = 1536;
+
 impl Simulation {
     /// Returns the true time.
     pub fn get_unix_ms(&self) -> u64 {
@@ -15,6 +18,10 @@ impl Simulation {
     /// Creates the backup, and starts one copier that runs until the next [`Self::run_backup_once`].
     pub fn start_continuous_backup(&mut self) -> Result<(), Violation> {
         self.start_backup(Default::default());
+        self.create_backup()?;
+        if let Some(state) = &mut self.backup {
+            state.options.page_bytes = state.options.page_bytes.max(MIN_CONTINUOUS_PAGE_BYTES);
+        }
         self.end_backup_faults()
     }
 

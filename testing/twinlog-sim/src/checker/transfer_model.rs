@@ -306,7 +306,9 @@ impl ExpectedRecords<'_> {
             // The timer.
             self.add_row(None, Record::default());
         }
-        let (payer, reference) = (source.key, request.idempotency_key.clone());
+        let is_from_rejected_credit = source.is_rejected_credit() || source.debit.is_some();
+        let payer = if is_from_rejected_credit { Bytes::new() } else { source.key };
+        let reference = request.idempotency_key.clone();
         let debit = debit_timestamp_ms.map(|timestamp| Box::new(Debit { payer, reference, timestamp }));
         for credit in &transfer.credits {
             let (sequence, debit) = (self.get_next_offset(), debit.clone());

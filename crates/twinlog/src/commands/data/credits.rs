@@ -82,7 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                     format!("group {group} has no rejected credit {id:?}, or it is already refunded")
                 })?;
                 let to = to.as_ref().map(convert_to_bytes).or_else(|| hold.get_payer().cloned());
-                let to = to.context("the credit names no payer that the caller may read: set --to")?;
+                let to = to.context("the credit is itself a refund, or names no payer that the caller may read: set --to")?;
                 let reply = client.refund_rejected_credit(group, &hold, to.clone()).await?;
                 ensure!(
                     !reply.deduplicated || client.get_hold(group, id.clone()).await?.is_none(),

@@ -284,6 +284,21 @@ async fn card_purchase_is_raised_and_captured_with_a_tip_once() {
 }
 
 #[tokio::test]
+async fn rejected_refund_does_not_name_the_first_payee_as_its_payer() {
+    let cluster = start_without_failover(2, 1, &[]).await;
+    let client = cluster.connect_client().await;
+    client.declare_ledger("eur/").await.unwrap();
+    change_account(&client, NewRecord::open_account("eur/alice", -100)).await;
+    client.transfer("order", Payer::new("eur/alice"), [Credit::new("eur/bob", 10)]).await.unwrap();
+    change_account(&client, NewRecord::set_account_state("eur/alice", AccountState::Frozen)).await;
+    let credit = client.list_rejected_credits(0).await.unwrap().remove(0);
+    client.refund_rejected_credit(0, &credit, credit.get_payer().unwrap().clone()).await.unwrap();
+    let refund = client.list_rejected_credits(0).await.unwrap().remove(0);
+    assert_eq!((&refund.key[..], refund.get_payer()), (&b"eur/alice"[..], None));
+    assert_eq!(refund.debit.unwrap().reference, credit.id);
+}
+
+#[tokio::test]
 async fn hold_expires_into_a_frozen_account() {
     let cluster = TestCluster::start(2, 1).await;
     let client = cluster.connect_client().await;
@@ -365,7 +380,7 @@ async fn commands_enforce_the_rules_and_repeats_keep_their_outcomes() {
             false => shell.assert_fails(arguments, expected_text),
         }
     }
-    let events = shell.get_text("tail --all --payments --from 0 --count 14");
+    let events = shell.get_text("tail --all --payments --last 100 --count 14");
     for line in ["blocked\tACCOUNT_BLOCKED\teur/alice\t1\t1 to eur/bob", "tip\tAPPLIED\teur/alice\t77\tfrom hold card"]
     {
         assert_eq!(events.matches(line).count(), 1, "{line}: {events}");

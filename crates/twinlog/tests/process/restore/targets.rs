@@ -59,10 +59,14 @@ async fn restore_rejects_a_cluster_that_has_declined_a_request() {
     let backup = create_backup(&directory).await;
     // The client sends a request without an idempotency key as a producer.
     let withdrawal = AppendRequest::new([NewRecord::add_to_balance("alice", -5, Some(0))]);
-    for payment in [create_payment().with_idempotency_key("order"), withdrawal] {
+    for (payment, expected_message) in [
+        (create_payment().with_idempotency_key("order"), "group 0 has records up to offset 1"),
+        (withdrawal.clone().with_idempotency_key("order"), "group 0 has declined a request"),
+        (withdrawal, "group 0 has declined a request"),
+    ] {
         let cluster = TestCluster::start(2, 1).await;
         assert_eq!(cluster.connect_client().await.append(payment).await.unwrap_err().code(), ErrorCode::Overdraft);
-        assert_failure(backup.start_restore(&cluster, &[]), "group 0 has declined a request").await;
+        assert_failure(backup.start_restore(&cluster, &[]), expected_message).await;
     }
 }
 

@@ -164,11 +164,10 @@ async fn write_fixture(mut fixture: Fixture) {
 async fn verify_history(fixture: &Fixture, client: &Client, round_count: u32) {
     for group in 0..GROUP_COUNT {
         let expected_records: Vec<Record> = load_messages(fixture, &format!("log-{}-{group}", round_count - 1));
-        assert_eq!(
-            read_retained_records(client, group).await[..expected_records.len()],
-            expected_records,
-            "group {group}"
-        );
+        let mut records = read_retained_records(client, group).await;
+        // The release that has written the fixture derives no events from its entries.
+        records.iter_mut().for_each(|record| record.payment = None);
+        assert_eq!(records[..expected_records.len()], expected_records, "group {group}");
         let cursors = client.list_cursors(ListCursorsRequest { group, ..Default::default() }).await.unwrap().cursors;
         for (name, holding) in CURSORS {
             let cursor = cursors.iter().find(|cursor| cursor.name == name).unwrap();
