@@ -301,6 +301,7 @@ impl FailureDetector {
             ping: self.ping_timeout.map(|(campaign_time, ping_cause)| UnansweredPing {
                 is_fence_overdue: now >= campaign_time,
                 silence: self.get_silence(now),
+                has_client_query: self.ping_timer.has_client_query(),
                 // In a cut, the leader may detect the failure later than this node.
                 hedged_timeout: timeouts.peer_timeout
                     + if ping_cause == FailureCause::RackCut {

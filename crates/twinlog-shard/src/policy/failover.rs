@@ -133,7 +133,7 @@ pub(crate) fn is_witness_campaign_due(config: &ShardConfig, input: CampaignInput
     if latency > config.fence_timeout / 8 {
         let is_saturated = latency.max(witness.busy_duration) > config.fence_timeout * 3 / 4;
         failure.duration >= if is_saturated { timeouts.idle_campaign } else { timeouts.busy_campaign }
-    } else if calls.has_hedged_call {
+    } else if calls.has_hedged_call || failure.ping.is_some_and(|ping| ping.has_client_query) {
         failure.is_fence_overdue_since_last_frame(config)
     } else {
         failure.is_fence_overdue(config)
@@ -160,6 +160,7 @@ mod tests {
                 is_fence_overdue: silence >= timeout + timeouts.campaign_delay,
                 silence,
                 hedged_timeout: timeouts.peer_timeout + timeouts.hedged_campaign_delay,
+                has_client_query: false,
             });
             PeerFailure { cause: FailureCause::Silence, duration: silence, is_flapping, ping }
         };
@@ -241,6 +242,25 @@ mod tests {
             let campaign = CampaignInput { failure, calls, witness, has_only_full_disk, is_corrupt, takeover_stage };
             let results = (find_fence_cause(&config, fence).is_some(), is_witness_campaign_due(&config, campaign));
             assert_eq!(results, expected, "{case:?}");
+        }
+    }
+
+    #[test]
+    fn query_for_another_group_of_the_leader_hastens_only_a_campaign_with_calls() {
+        for (calls, expected_ms) in [(BUSY, 110), (IDLE, 800)] {
+            let due_ms = find_due_ms(Some(100), false, |failure| {
+                let ping = failure.ping.map(|ping| UnansweredPing { has_client_query: true, ..ping });
+                let input = CampaignInput {
+                    failure: PeerFailure { ping, ..failure },
+                    calls,
+                    witness: WitnessLoad::default(),
+                    has_only_full_disk: false,
+                    is_corrupt: false,
+                    takeover_stage: TakeoverStage::PerGroup,
+                };
+                is_witness_campaign_due(&ShardConfig::default(), input)
+            });
+            assert_eq!(due_ms, expected_ms, "{calls:?}");
         }
     }
 

@@ -47,6 +47,8 @@ pub(crate) struct UnansweredPing {
     pub silence: Duration,
     /// The silence after which a live leader would have fenced for a call from before its last frame.
     pub hedged_timeout: Duration,
+    /// A client has found the peer silent too, for any group. So the peer has had a call, and times this link.
+    pub has_client_query: bool,
 }
 
 /// The result of the failure detector for a suspected peer.

@@ -217,7 +217,12 @@ impl RackClaim {
         match (self.state, kind) {
             (ClaimState::Undecided | ClaimState::Lost, NoticeKind::Won) => self.set_state(now, ClaimState::Won),
             (ClaimState::Undecided, NoticeKind::Lost) if is_new => self.set_state(now, ClaimState::Lost),
-            (ClaimState::Lost, NoticeKind::Expired) if is_new => self.set_state(now, ClaimState::Expired),
+            // The notices of two delegates can arrive together, and that of the expiry is sent only once.
+            (ClaimState::Lost, NoticeKind::Expired)
+                if !self.position.is_delegate() && self.notice_time <= Some(time) =>
+            {
+                self.set_state(now, ClaimState::Expired)
+            }
             _ => {}
         }
         let delay = match (self.state, kind) {
