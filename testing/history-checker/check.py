@@ -1692,7 +1692,7 @@ class HistoryChecker:
         finalizations = [event["end"] + 1 for event in self.list_events("finalize-upgrade", status=0)]
         self.upgrade_time = min(finalizations, default=INFINITY) if self.list_events("release", is_old=True) else 0
         self.upgrade_time_ms = self.upgrade_time and 1000 * (self.upgrade_time + self.settings["wall_offset_s"])
-        self.decline_offsets = collections.defaultdict(set)
+        self.payments = collections.defaultdict(dict)  # By group and offset, also None.
         self.reboots = self.events_by_kind["reboot"]
 
     def is_repair_time(self, timestamp):

@@ -57,7 +57,8 @@ def check_backup_rows(checker):
                 record.logical_time,
             ],
         )
-        if offset in checker.decline_offsets[group]:
+        payment = checker.payments[group].get(offset, kind == "decline")  # No reader may have got that event.
+        if row == "internal" and payment:
             expected[0] = "decline"
         elif not row:
             got += [key or b"", value or b"", delta, tombstone, source_group]

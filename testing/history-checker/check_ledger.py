@@ -378,12 +378,21 @@ class LedgerChecker:
 
     def check_hold_expiry(self):
         """T18: no hold may stay open for 3 s after its deadline while its group acknowledges appends in each of these seconds."""
+        # An expiry needs several reads in turn, and an append may need none.
+        slow_seconds = {
+            second
+            for event in self.checker.list_events("slow_disk")
+            if event.get("fault", {}).get("data_file_delay_ms", 0) >= 200
+            for second in range(
+                *(int(event[name] + self.checker.settings["wall_offset_s"]) for name in ("start", "end"))
+            )
+        }
         for log in self.logs.values():
             served_seconds = {
                 int(attempt.end + self.checker.settings["wall_offset_s"])
                 for attempt in log.appends
                 if not attempt.result.deduplicated
-            }
+            } - slow_seconds
             for key, offsets in log.versions.items():
                 for offset, next_offset in zip(offsets, offsets[1:] + [log.known_end]) if key[0] == "hold" else ():
                     deadline_ms, open_time = (

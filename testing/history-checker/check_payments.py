@@ -60,11 +60,13 @@ class PaymentChecker:
 
     def __init__(self, log):
         self.log, self.checker, self.counts = log, log.checker, log.checker.counts
-        self.payments, self.debits, self.declines = {}, {}, collections.defaultdict(list)
+        self.payments, self.debits, self.declines = log.checker.payments[log.group], {}, collections.defaultdict(list)
 
     def collect_identities(self):
         for attempt in self.log.successes:
-            for offset, payment, debit in attempt.identities * (attempt.transport != "client"):
+            # Release 0.6.0 drops these fields, and load.py does not copy them from the Python client.
+            is_complete = attempt.transport != "client" and attempt.start > self.checker.upgrade_time
+            for offset, payment, debit in attempt.identities * is_complete:
                 is_same = attempt.kind not in ("read", "subscribe", "consume") or (
                     self.payments.setdefault(offset, payment) == payment
                 )
@@ -90,7 +92,6 @@ class PaymentChecker:
         """The model must decline a request with that key at that offset."""
         log, code = self.log, pb.ErrorCode.Name(payment.decline)[11:]
         self.declines[payment.reference].append((offset, code))
-        self.checker.decline_offsets[log.group].add(offset)
         self.counts["decline_events"] += 1
         for attempt in (attempts := log.by_token.get(payment.reference, [])):
             hold = log.get_latest(("hold", attempt.request.transfer.hold_id), offset) or pb.Record()
@@ -164,7 +165,9 @@ class PaymentChecker:
             return None
         for offset in range(sequence, -1, -1):
             if payment := self.payments.get(offset):
-                return pb.Debit(payer=payment.payer, reference=payment.reference, timestamp=record.timestamp)
+                # The refund of a rejected credit, whose hold has a debit, must not name the account that has rejected it.
+                payer = b"" if payment.hold_id and self.debits.get(offset) else payment.payer
+                return pb.Debit(payer=payer, reference=payment.reference, timestamp=record.timestamp)
             if offset in self.log.boundary_set:
                 return None
 
