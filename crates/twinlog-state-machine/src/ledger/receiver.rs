@@ -17,7 +17,7 @@ const MAX_BATCH_CREDIT_COUNT: usize = MAX_APPEND_RECORDS / 4;
 const _: () = assert!(MAX_DELIVERY_CREDIT_COUNT <= MAX_BATCH_CREDIT_COUNT);
 
 /// A channel for which this leader has recently logged a credit.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct RecentChannel {
     received: ChannelPosition,
     /// That of the [`SystemRecord::Received`].
@@ -29,6 +29,7 @@ struct RecentChannel {
 }
 
 /// What one leader remembers of its channels, so that a new credit needs no lookup of its channel's row.
+#[cfg_attr(test, derive(Clone, Debug))]
 pub struct CreditReceiver {
     generation: u64,
     term: u64,

@@ -59,7 +59,7 @@ pub struct StoppedChannel {
     pub received: ChannelPosition,
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Channel {
     /// The credits without an acknowledgement of two copies, in ascending order.
     pending_sequences: SmallVec<[u64; 2]>,
@@ -78,6 +78,7 @@ struct Channel {
 }
 
 /// What one leader knows about the credits in its outbox. Every `ledger` is the state at the end of its log.
+#[cfg_attr(test, derive(Clone, Debug))]
 pub struct CreditSender {
     generation: u64,
     lossless_generation: u64,
@@ -289,7 +290,10 @@ impl CreditSender {
         let (first_index, credit_count) = match (channel.pending_sequences.binary_search(&first_sequence), last_index) {
             (Ok(first_index), _) => (first_index, acknowledgement.credit_count),
             // The delivery has repeated credits that are no longer pending, and had all others up to `received`.
-            (Err(0), Some(last_index)) if acknowledgement.is_match => (0, last_index + 1),
+            // The caller holds trims only if the first is in the outbox (X20).
+            (Err(0), Some(last_index)) if acknowledgement.is_match && ledger.find_credit(first_sequence).is_some() => {
+                (0, last_index + 1)
+            }
             (Err(_), _) => return AcknowledgementEffect::Continue,
         };
         let Some(last_index) = last_index else {

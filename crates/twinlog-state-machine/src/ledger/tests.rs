@@ -1,3 +1,5 @@
+mod channel_model;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -164,7 +166,7 @@ fn every_field_of_a_transfer_changes_the_fingerprint() {
 }
 
 /// A log whose entries are all applied.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TestLog {
     state: AppliedState,
     records: Vec<Record>,
@@ -479,6 +481,21 @@ fn next_credit_does_not_wait_for_a_delayed_acknowledgement_and_needs_one_deliver
         }
         assert_eq!((sequences, source.sender.get_pending_count()), (vec![1, 2], 0));
     }
+}
+
+/// The leader holds trims only for an acknowledgement whose first credit is in the outbox (X20).
+#[test]
+fn acknowledgement_whose_first_credit_is_settled_has_no_effect() {
+    let (mut source, mut log) = (TestSource::with_leading_record(), TestLog::default());
+    let mut receiver = CreditReceiver::new(&log.state, 1, MAX_TERM);
+    let [first, second] = [1, 2].map(|index| {
+        source.set_protected_index(index);
+        log.apply_delivery(&mut receiver, &source.create_delivery(DeliveryKind::Credits).unwrap())
+    });
+    source.sender.handle_acknowledgement(source.state.get_ledger(), 7, &first, |_, _| {});
+    apply_transaction(&mut source.state, 3, |transaction| source.sender.settle_credits(transaction));
+    source.sender.handle_acknowledgement(source.state.get_ledger(), 7, &second, |_, _| {});
+    assert_eq!(source.sender.get_pending_count(), 1);
 }
 
 #[test]
