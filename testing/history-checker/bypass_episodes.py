@@ -15,7 +15,7 @@ SERVED_KINDS = ["append", "get", "read", "scan", "trim"]
 BYPASS_VARIANTS = (
     "none stop_leader stop_leader stop_peer stop_holder stop_leader_rack stop_peer_rack isolate_leader cut_racks "
     "cut_peer cut_holder no_witness full_holder full_peer wipe_leader wipe_peer wipe_holder wipe_leader_rack "
-    "wipe_peer_rack restore_leader restore_holder"
+    "wipe_peer_rack restore_leader restore_holder return_leader return_holder"
 )
 
 
@@ -110,6 +110,12 @@ class BypassEpisodes:
                     thread = threading.Thread(target=self.stop_temporarily, args=[names or self.store_names, method, 8])
                     thread.start()
                     stack.callback(thread.join)
+                elif action == "return":
+                    self.stop_nodes([leader, holder], self.random.random() < 0.5)
+                    time.sleep(1)
+                    self.start_nodes(nodes)
+                    stack.callback(self.start_nodes, [holder if target == "leader" else leader])
+                    time.sleep(5)
                 elif action == "full":
                     stack.enter_context(self.keep_rules("fill_disk", [(names[0], "disk", {"full": True})]))
                 elif action == "isolate":

@@ -1920,6 +1920,7 @@ class HistoryChecker:
                     "unexpected_exit",
                     "not_restored",
                     "needless_recovery",
+                    "lost_ledger",
                     "bad_log_line",
                     "divergent_replicas",
                     "failed_repair",

@@ -154,7 +154,7 @@ def check_backup(checker):
     for event in events:
         if event["status"] and checker.loss_time == float("inf"):
             checker.report("failed_" + event["kind"], str(event))
-    if events and not events[0]["status"]:
+    if events and not any(event["status"] for event in checker.list_events("backup_run")):
         check_backup_rows(checker)
     for restored in (summary for summary in checker.summaries if summary["kind"] == "restored"):
         checker.counts["restores"] += 1

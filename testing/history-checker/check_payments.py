@@ -166,7 +166,8 @@ class PaymentChecker:
         for offset in range(sequence, -1, -1):
             if payment := self.payments.get(offset):
                 # The refund of a rejected credit, whose hold has a debit, must not name the account that has rejected it.
-                payer = b"" if payment.hold_id and self.debits.get(offset) else payment.payer
+                is_refund = payment.hold_id.startswith(b"rejected/") or payment.hold_id and self.debits.get(offset)
+                payer = b"" if is_refund else payment.payer
                 return pb.Debit(payer=payer, reference=payment.reference, timestamp=record.timestamp)
             if offset in self.log.boundary_set:
                 return None

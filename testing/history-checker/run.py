@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support import TWINLOG, ProcessCluster, create_stub, find_binary, get_error_name, grpc, log_pb2, wait_until
@@ -23,6 +24,9 @@ from model import LEDGER_PREFIX
 
 SEED, DURATION_S, EPISODES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
 RANDOM, SCRIPT_DIRECTORY = random.Random(SEED), Path(__file__).parent
+PART_RANDOM = random.Random(
+    f"parts/{SEED}"
+)  # The parts of the backup and of the restore change no other draw of a seed.
 NETWORK_FAULTS = [
     "cut_racks",
     "cut_node",
@@ -86,6 +90,10 @@ LOG_PATTERNS = {
 }
 
 
+def create_part_flags(index, part_count):
+    return ["--part", f"{index + 1}/{part_count}"] * (part_count > 1)
+
+
 class NotRestored(Exception):
     pass
 
@@ -142,6 +150,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
             if "upgrade" in EPISODES
             else set()
         )
+        part_count = 1 if self.old_names else int(os.environ.get("PART_COUNT", PART_RANDOM.choice([1, 2, 3])))
+        self.backup_names = ["backup"] + [f"backup-{index}" for index in range(1, min(part_count, self.group_count))]
         self.fault_nodes = None  # If set, faults select one of these nodes.
         self.log_positions, self.log_read_time, self.undetected_index_files = (
             [0] * len(self.endpoints),
@@ -211,8 +221,10 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
             self.read_new_log_lines()
 
     def start_named(self, name, *flags):
-        if name in ("etcd", "minio", "backup"):
+        if name in STORE_NAMES and STORE != "cas":
             return getattr(self, "start_" + name)()
+        if name in self.backup_names:
+            return self.start_backup(name)
         kind, index = name.split("-")
         if kind == "node":
             settings = [setting for setting in RESTART_SETTINGS if self.varies_settings and RANDOM.random() < 0.15]
@@ -225,9 +237,9 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
                 [TWINLOG, "witness-relay", "--listen-address", self.relay_addresses[int(index)], *self.store_flags],
             )
 
-    def start_backup(self):
+    def start_backup(self, name):
         self.start_process(
-            "backup",
+            name,
             [
                 TWINLOG,
                 "backup",
@@ -238,6 +250,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
                 "700ms",
                 "--base-interval",
                 "15s",
+                *create_part_flags(self.backup_names.index(name), len(self.backup_names)),
                 "--endpoints",
                 ",".join(self.endpoints),
             ],
@@ -270,6 +283,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
         result = self.run_command("ledger", "add", LEDGER_PREFIX.decode())
         assert not result.returncode, result.stderr
         (self.directory / "history.pickle.ledger").touch()
+        self.ledger_time_ms = time.time() * 1000
 
     def run_upgrade(self):
         """Upgrades from $TWINLOG_0_6 with a step back and with faults, and finalizes. Later episodes run `chaos`."""
@@ -308,7 +322,9 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
                 if name not in self.held_names and process.poll() is not None:
                     log = (self.directory / f"{name}.log").read_text(errors="replace")[-700:]
                     may_exit = (
-                        name in self.may_exit or name == "backup" and "no endpoint returned the cluster metadata" in log
+                        name in self.may_exit
+                        or name in self.backup_names
+                        and "no endpoint returned the cluster metadata" in log
                     )
                     self.log_event(
                         "exit" if may_exit and process.returncode == 1 else "unexpected_exit",
@@ -509,7 +525,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
             for node in self.node_ids:
                 self.set_clock_offset(f"node-{node}", offset_s)
         elif kind == "kill_backup":
-            self.stop_temporarily(["backup"], RANDOM.choice(["kill", "pause"]), duration_s / 2)
+            self.stop_temporarily([RANDOM.choice(self.backup_names)], RANDOM.choice(["kill", "pause"]), duration_s / 2)
         elif kind == "cut_node":
             isolated = RANDOM.choice([[], [node]])
             self.hold_rules(
@@ -1432,18 +1448,29 @@ def compare_replicas(cluster, placements):
         )
 
 
+def run_parts(cluster, target, arguments, part_count, **details):
+    """Runs the part_count parts of a backup command against target at once, and logs an event in cluster for each."""
+
+    def run_part(index):
+        start, result = (
+            time.monotonic(),
+            target.run_command("backup", *arguments, *create_part_flags(index, part_count)),
+        )
+        output = {"output": result.stdout[-3000:], "error": result.stderr[-1000:]}
+        cluster.log_event("backup_" + arguments[0], start, status=result.returncode, **output, **details)
+        return result
+
+    with ThreadPoolExecutor(part_count) as executor:
+        return list(executor.map(run_part, range(part_count)))
+
+
 def finish_backup(cluster):
     """Completes and verifies the backup. check_backup.py compares its rows with the logs."""
-    cluster.stop_process("backup")
-    for arguments in (["run", "--once", "--timeout", "20s", "--to"], ["verify", "--json", "--from"]):
-        start, result = time.monotonic(), cluster.run_command("backup", *arguments, cluster.directory / "backup")
-        cluster.log_event(
-            "backup_" + arguments[0],
-            start,
-            status=result.returncode,
-            output=result.stdout[-3000:],
-            error=result.stderr[-1000:],
-        )
+    for name in cluster.backup_names:
+        cluster.stop_process(name)
+    path, part_count = cluster.directory / "backup", PART_RANDOM.choice([1, len(cluster.backup_names)])
+    run_parts(cluster, cluster, ["run", "--once", "--timeout", "20s", "--to", path], part_count)
+    [result] = run_parts(cluster, cluster, ["verify", "--json", "--from", path], 1)
     if not result.returncode:
         first_ms = int(1000 * (cluster.load_start_time + 4 + time.time() - time.monotonic()))
         times = [entry for entry in json.loads(result.stdout)["restorable_times"] if entry["end"] >= first_ms]
@@ -1517,21 +1544,21 @@ def restore_backup(cluster, until_ms):
             target.start_witness(index)
         target.start_node(0), target.start_node(1)
         target.run_command("cluster", "init", "--groups", cluster.group_count, "--for-restore", *target.store_flags)
-        start, result = (
-            time.monotonic(),
-            target.run_command(
-                "backup", "restore", "--from", cluster.directory / "backup", "--until", until_ms, "--timeout", "30s"
-            ),
-        )
-        cluster.log_event(
-            "backup_restore",
-            start,
-            until=until_ms,
-            status=result.returncode,
-            output=result.stdout[-1000:],
-            error=result.stderr[-1000:],
-        )
-        if not result.returncode:
+        arguments = ["restore", "--from", cluster.directory / "backup", "--until", until_ms, "--timeout", "30s"]
+        part_count = min(PART_RANDOM.choice([1, 2, 4]), cluster.group_count)
+        if part_count > 1:  # An interrupted part must continue.
+            flags = [*create_part_flags(0, part_count), "--endpoints", target.endpoints[0]]
+            with subprocess.Popen(
+                [TWINLOG, "backup", *map(str, arguments), *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            ) as process:
+                time.sleep(PART_RANDOM.uniform(0.02, 0.3))
+                process.kill()
+        if not any(result.returncode for result in run_parts(cluster, target, arguments, part_count, until=until_ms)):
+            if (cluster.directory / "history.pickle.ledger").exists() and until_ms > cluster.ledger_time_ms:
+                if (
+                    ledgers := target.run_command("ledger", "list")
+                ).returncode or LEDGER_PREFIX.decode() not in ledgers.stdout:
+                    cluster.log_event("lost_ledger", output=ledgers.stdout + ledgers.stderr)
             stub, summary = (
                 create_stub(target.endpoints[0]),
                 target.run_command("scan", "--all", "--summary", "--prefix", "t/", "--timeout", "20s"),
@@ -1593,8 +1620,8 @@ def run_history():
         }
         settings["retention_s"] = RANDOM.choice([0, 5, 15]) if settings["has_holding_cursor"] else 0
         settings.update(json.loads(os.environ.get("LOAD_SETTINGS", "{}")))
-        if settings["has_backup"]:
-            cluster.start_backup()
+        for name in cluster.backup_names * settings["has_backup"]:
+            cluster.start_backup(name)
         cluster.run_cluster_command(
             "retention",
             "--retention-age",
@@ -1625,6 +1652,8 @@ def run_history():
                     cluster.require_settled()
                     cluster.repair_channels(episode, first_event_index)
                     time.sleep(RANDOM.choice([0.2, 2]))
+                index_bytes = sum(cluster.read_metric(node, "storage_scan_index_bytes") for node in cluster.node_ids)
+                cluster.log_event("scan_index" if index_bytes else "no_scan_index")
                 cluster.run_sweep()
             except NotRestored:
                 pass
