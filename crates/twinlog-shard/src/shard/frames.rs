@@ -132,9 +132,7 @@ impl Shard {
             if is_unavailable {
                 group.handle_unavailable_replica(&mut self.context);
             }
-            group.step_replica(&mut self.context, |replica, step_context| {
-                replica.handle_message(step_context, sender, message)
-            });
+            group.handle_message(&mut self.context, sender, message);
         } else if !is_unavailable {
             let message = Message { body: MessageBody::Unavailable, ..message };
             self.context.peers.send_to_replica(sender.replica_id, &Item::Consensus { group_id, message });
