@@ -64,6 +64,8 @@ pub(super) struct Progress {
     own_partitions: Range<usize>,
     /// Set for a part until it has read the heads of the others.
     lacks_other_parts: bool,
+    /// As of the last update of `status`, which a single run returns.
+    is_part_complete: bool,
     /// In a single run of a part, the logical time of the whole cluster at its start.
     pub start_time: u64,
     /// The shortest round trip to a leader in the last round of a log.
@@ -85,6 +87,7 @@ impl Progress {
             unchecked_partitions: own_partitions.clone().collect(),
             own_partitions: own_partitions.start as usize..own_partitions.end as usize,
             lacks_other_parts: !part.is_whole(),
+            is_part_complete: false,
             start_time: 0,
             round_trip: Duration::ZERO,
             status: CopierStatus::default(),
@@ -164,6 +167,9 @@ impl Progress {
         };
         self.status.problems = self.problems.values().cloned().collect();
         self.status.restorable_time = self.catalog.get_restorable_times().last().map(|range| *range.end());
+        self.is_part_complete = !self.lacks_other_parts
+            && self.status.restorable_time >= Some(self.catalog.get_min_current_time())
+            && self.is_own_part_copied();
         let Some(restorable_time) = self.status.restorable_time else { return };
         let copied_until_ms = self.groups.iter().map(|group| group.copied_until_ms).min().filter(|time| *time > 0);
         let has_all_changes = restorable_time >= self.catalog.get_required_time();
@@ -201,9 +207,7 @@ impl Progress {
     /// a part that has started earlier and ended. The last part thus ends with the snapshot of the first one's start.
     pub fn has_initial_snapshot(&self) -> bool {
         if self.own_partitions.len() < self.catalog.partitions.len() {
-            return self.is_own_part_copied()
-                && !self.lacks_other_parts
-                && self.status.restorable_time >= Some(self.catalog.get_min_current_time());
+            return self.is_part_complete;
         }
         self.get_initial_time().is_some_and(|time| self.status.restorable_time >= Some(time))
             && self.has_finished_own_bases()

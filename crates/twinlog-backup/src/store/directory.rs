@@ -15,6 +15,7 @@ use rustix::fs::{Advice, fadvise};
 const UNFINISHED_PREFIX: &str = ".unfinished-";
 const STEP_BYTES: usize = 256 << 10;
 const STEP_PAUSE: Duration = Duration::from_millis(2);
+const MAX_LOCK_DELAY: Duration = Duration::from_secs(60);
 const ROOT_DIRECTORY_MODE: u32 = 0o700;
 /// Below a directory that the operator has opened to a group, that group can read. Other users never can.
 const SUBDIRECTORY_MODE: u32 = 0o770;
@@ -85,6 +86,7 @@ impl BackupDirectory {
                 if entry.file_type()?.is_dir() {
                     directories.push(entry.path());
                 } else if entry.file_name().as_encoded_bytes().starts_with(UNFINISHED_PREFIX.as_bytes())
+                    && entry.metadata().is_ok_and(|metadata| !may_await_lock(&metadata))
                     && File::options().write(true).open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
                     && let Err(error) = fs::remove_file(entry.path())
                     && error.kind() != ErrorKind::NotFound
@@ -103,6 +105,12 @@ impl BackupDirectory {
             result => result,
         }
     }
+}
+
+/// Returns whether a process may have created the file and not yet locked it. The parts of a backup start together.
+fn may_await_lock(metadata: &fs::Metadata) -> bool {
+    let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
+    metadata.len() == 0 && age.is_none_or(|age| age < MAX_LOCK_DELAY)
 }
 
 /// Creates `directory`, which only its owner may access, and its missing ancestors durably.
