@@ -1,0 +1,57 @@
+# A backup and a restore in parts
+
+## Problem
+
+One process restored 54 MB/s in 7.9 GB of memory, and took a first backup at 120 MB/s. For 80 TB that is 9 to 17 days, and 8 days. Four hours need 5.6 GB/s.
+
+## The backup
+
+The partitions already had their own chains, so a part takes a range of them. What they shared in memory was the time after which idle groups must be sealed.
+
+| Question | Options | Choice |
+|---|---|---|
+| How a part learns of the others' changes | Sealing in every round gives an idle cluster files forever. Reading their last files costs each part the whole stream. A Parquet footer alone has no checksum. | The head of a divided backup has its file's manifest. |
+| Partitions | 64 groups for everybody multiply the requests of a small backup by 8. | Four per part, if parts create the backup. |
+| When `--once` ends | A part that waits for a snapshot of its own start waits in vain if another has ended earlier. One that waits for nothing can end before the base of a trimmed group, and then no time is common. | It seals its groups after the logical time of the whole cluster at its start, and waits for any snapshot of the current series. |
+
+A periodic base of another part does not count for that wait, or the scheduled run of each week would fail.
+
+The read after a page cannot start before its reply, because a page ends at a size. A last index in the request would be a field that 0.6.0 rejects, and the largest page gives only 12 MB/s at 80 ms.
+So further reads start at estimates, 7/8 of a page apart, and the overlap is dropped if the page has one epoch. Their number follows the shortest round trip, so a busy node does not get more.
+At 80 ms and 8 MB/s, the lag was at most 19 s in one run, against over 42 s and rising.
+
+## The restore
+
+The progress was already in the groups' logs. A part is a range of groups, independent of the partitions, so existing backups can be divided at will: a part downloads whole files, and decodes only its row groups.
+
+- Every part plans all groups, which costs a few files per partition, so that the last one can open them. It checks and loads only its own.
+- Any part begins group 0, after a check of that group's base. Waiting for part 1 would need a timeout that tells a dead process from a long check.
+- Parts that start together choose different generations. The first version then checked all files again.
+- The state of a base is cut by the batch size, which followed the number of planned groups. A run with another division would have had other commands. It now follows the partition.
+- The memory went to 11 files with four threads each, which each held all rows of a row group with shared buffers. Rows now borrow from their columns, one item at a time, and six files are in memory.
+  `verify` of 420 MB of transfers went from 7 to 4 CPU seconds, and from 1,990 to 954 MiB.
+
+Twenty repeats of the process tests found two races. A starting part deleted the temporary file of another before that had locked it, and `--once` returned before its status was updated.
+
+## What was left out
+
+- The nodes still write about 11 bytes for each restored one: two copies, each with a mirrored WAL, segments and key runs. At 80 TB in four hours that is about 100 MB/s per node, which is no limit.
+  Loading by segments would need the tool to act as a peer.
+- A resumed part skips its check, but reads the files of its unfinished groups again. That takes less than the first load, but can be over an hour at full size.
+- `prune` still checks every file of the first kept snapshot, because that is its promise, and sends one request per file. A bulk deletion's reply would need its own check against a proxy's page.
+- The hourly listing keeps one byte per file instead of its name, but still lists all files.
+
+## Where features meet
+
+| Feature | Effect | Test |
+|---|---|---|
+| Failover | A read ahead counts only within one epoch. A step of a restore is repeated. | `read_ahead.rs`, and the simulator's backups, which use two parts in odd seeds |
+| One copy with a tail | A read ends at the protected index. The last part opens the groups only after a step with two copies in each. | The simulator, for the backup |
+| Move or rebuild | As for one process. | The same |
+| Forced recovery and repair | Each file names the recoveries in the metadata, also those of other parts' groups. The last part of a restore repairs. | The same |
+| Backup and restore | Any division restores any backup. | `rehearsal::parts` |
+| Retention | A stopped part holds back only its groups. | `rehearsal::parts` has trimmed groups. |
+| Full disk | The part that begins a restore checks the space for all groups, and estimates the keys of the others from its own. | Not tested with parts |
+| Access lists | Each part needs the role `operator`, and checks the lists. | Not tested with parts |
+| Wrong clock | `--once` seals after the highest logical time, not after its own clock. | The simulator, for continuous runs |
+| Rolling upgrade | No call changes. 0.6.0 ignores the manifest in a head. | Not tested with parts |
