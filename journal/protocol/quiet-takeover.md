@@ -67,6 +67,23 @@ For false failovers, 40 nodes with a round trip of 2.4 ms ran for 15 s at 2,000 
 With four nodes that all lose 30% in such pauses of up to 60 ms, the preferred rack lost 14 of 48 cuts before, and loses 1 now. At 50% and up to 100 ms it lost 3, and loses none.
 It can still lose if it reports no jitter and is then over 50 ms late.
 
+### Later changes
+
+A trace of `node-shape-leader-faults` with real-time priority on a busy machine, in ms from the last frame. It does not show the 65 ms: a hung rack stalled writes for 126 to 134 in five runs,
+and the simulator's witness is 2 ms nearer for each of about seven calls. We did not find what the earlier runs had in addition.
+
+| Fault | Suspected | Claim won | Campaign | Elected | Fenced: median, last | Stall |
+|---|---|---|---|---|---|---|
+| The leaders' rack hangs | 42 to 56 | 98 to 104 | The same | 107 to 120 | 116 to 118, up to 128 | 126 to 134 |
+| A leading node hangs | 99 to 120 | | 111 to 119, **the last at 145 to 162** | 119 to 126 | 122 to 130, 157 to 174 | 128 to 168 |
+
+| Finding | Change | Result in the simulator |
+|---|---|---|
+| The calls that a client redirected for a hung node's other groups were no queries, so their followers waited 40 ms more. | One query counts for all groups of that node. | A tenth of 600 nodes, 44 seeds: the longest stall fell from 208 to 173, and those above 180 from 8 to none. |
+| **A false failover.** A follower took each query for 50 ms of silence, but a client also asks after a short timeout, a long poll or a refusal. The test had one seed. | Only a query with `is_leader_silent` counts. | Pauses and delays of 85 ms caused fences in half of 120 seeds before, and in none now. |
+| On a slow witness, leaders whose replies wait for it send nothing, and so noticed a cut 100 ms after the other rack, which won it. | Later ranks add half of that round trip, up to 200 ms. | A link that flaps every second cost over 400 register calls in 5 of 16 seeds before, and in none of 24 now. |
+| A loser ignored the notice of the expiry if another arrived with it, and then waited 0.8 s. | It counts. | |
+
 ## Not built
 
 - A rack timeout below 50 ms. A pause of the rack link of 40 ms would then fence every group.

@@ -62,6 +62,10 @@ impl Health {
         self.contact_time_ms.is_some()
     }
 
+    pub fn has_had_contact_after(&self, time_ms: u64) -> bool {
+        self.contact_time_ms > Some(time_ms)
+    }
+
     pub fn is_isolated(&self) -> bool {
         self.state == State::Isolated
     }

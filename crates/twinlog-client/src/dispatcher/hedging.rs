@@ -6,6 +6,8 @@
 //! The client pings the leader at the same time. If that times out, the calls go to the other replica, which forwards
 //! them if only this client is cut off.
 
+use twinlog_core::ClusterVersion;
+
 use super::call::{CallId, CallKind, PendingCall};
 use super::group::Group;
 use super::link::Link;
@@ -39,6 +41,16 @@ impl Dispatcher {
     fn lacks_recent_progress(&self, node_id: u32) -> bool {
         let progress_time_ms = self.links.get(&node_id).map_or(0, |link| link.congestion.get_progress_time_ms());
         self.now_ms >= progress_time_ms + self.get_min_probe_delay_ms()
+    }
+
+    /// A probe can also follow a short timeout, a long poll or a refusal. Those must not hasten a failover.
+    fn is_target_silent(&self, group: u32) -> bool {
+        let Group { hedge, target_node_id, in_flight_count, .. } = &self.groups[group as usize];
+        self.now_ms.checked_sub(self.get_min_probe_delay_ms()).is_some_and(|start_ms| {
+            *in_flight_count > 0
+                && hedge.start_time_ms <= start_ms
+                && !self.links[target_node_id].health.has_had_contact_after(start_ms)
+        })
     }
 
     /// Starts to measure the silence of the group's target.
@@ -178,6 +190,9 @@ impl Dispatcher {
             let mut call_ids = attempted_calls.iterate_from(CallId(0)).chain(waiting_calls.iterate_from(CallId(0)));
             request.for_reads = !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
             request.from_node = self.is_in_node;
+            // Release 0.6.0 rejects the field.
+            request.is_leader_silent =
+                self.is_target_silent(group) && self.metadata.allows_format_version(ClusterVersion::V7);
         }
         let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);
         self.submit_single_attempt(node_id, call);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
-use twinlog_core::Backoff;
+use twinlog_core::{Backoff, ClusterVersion};
 use twinlog_proto::CursorHandshake;
 use twinlog_proto::v1::{
     ClusterMetadata, Error, ErrorCode, NodeDescriptor, Outcome, ReadRequest, call::Request,
@@ -505,6 +505,7 @@ impl RoutedCall<'_> {
         let mut query = Request::create_leader_query(self.group);
         if let Request::GetLeader(request) = &mut query {
             request.from_node = true;
+            request.is_leader_silent = self.metadata.allows_format_version(ClusterVersion::V7);
         }
         match backend.forwarder.get_link(&self.metadata, node_id, LinkKind::Calls) {
             None => {

@@ -142,6 +142,15 @@ impl RequestQueues {
         self.awaiting_leader.front().is_some_and(|call| call.request.is_leader_query())
     }
 
+    /// Returns whether the oldest or the newest queued call is a query whose client has found the leader silent.
+    pub fn has_report_of_silent_leader(&self) -> bool {
+        let calls = [self.awaiting_leader.front(), self.awaiting_leader.back()];
+        calls
+            .into_iter()
+            .flatten()
+            .any(|call| matches!(&call.request, Request::GetLeader(query) if query.is_leader_silent))
+    }
+
     /// Returns whether calls wait for a leader, and the oldest and the newest of them are such queries.
     pub fn awaits_leader_only_for_queries(&self) -> bool {
         self.has_hedged_call() && self.awaiting_leader.back().is_some_and(|call| call.request.is_leader_query())

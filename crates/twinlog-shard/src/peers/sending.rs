@@ -93,7 +93,7 @@ impl PeerTable {
     }
 
     /// Returns whether the ping of `leader` is overdue. If so, `group_id` is advanced again when the answer arrives.
-    /// `is_hedged` says that a client asks for the successor of `leader`, because that has not answered it.
+    /// `is_hedged` says that a client asks for the successor of `leader`, because that has been silent for the rack timeout.
     pub fn wait_for_overdue_leader(
         &mut self,
         now: MonotonicTime,

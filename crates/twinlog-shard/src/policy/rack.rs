@@ -55,6 +55,8 @@ pub(crate) struct CutProperties {
     pub min_remote_claim_lag: Duration,
     /// For how long this node has waited for an answer of the other rack.
     pub detection_duration: Duration,
+    /// The round trip of a slow witness, and otherwise zero.
+    pub slow_round_trip: Duration,
 }
 
 /// Returns whether `racks[0]` goes before `racks[1]`. Groups that commit alone cannot change their rack, so a rack goes first if only it
@@ -88,6 +90,10 @@ pub(crate) fn get_claim_delay(
     let timeouts = FailureTimeouts::new(config, cut.is_flapping);
     let rank_interval = get_rank_interval(config, cut.is_flapping);
     let rack_delay = if cut.is_preferred { Duration::ZERO } else { rank_interval };
+    // The preferred rack detects a cut late if its leaders wait for a slow witness, and so send nothing. The elections of the other
+    // rack would then take three such round trips.
+    let witness_lag = (cut.slow_round_trip / 2).min(config.fence_timeout);
+    let lag = cut.remote_claim_lag + witness_lag;
     match contact {
         _ if !reaches_own_rack => timeouts.idle_campaign.saturating_add(config.campaign_timeout) + rack_delay,
         _ if !config.fail_over_to_one_rack => Duration::ZERO,
@@ -96,11 +102,11 @@ pub(crate) fn get_claim_delay(
         ClientContact::Writer if cut.is_preferred => Duration::ZERO,
         ClientContact::Writer if cut.is_flapping => rack_delay,
         // The preferred rack has read the key and ranked itself before its detection.
-        ClientContact::Writer => get_preferred_rack_lag(config, cut) + rack_delay * 2 / 3,
-        ClientContact::Reader => cut.remote_claim_lag + rank_interval * 2 + rack_delay,
+        ClientContact::Writer => get_preferred_rack_lag(config, cut).max(witness_lag) + rack_delay * 2 / 3,
+        ClientContact::Reader => lag + rank_interval * 2 + rack_delay,
         // A cluster without clients gains nothing from following each flap.
         ClientContact::None if cut.is_flapping => timeouts.idle_fence + rack_delay,
-        ClientContact::None => cut.remote_claim_lag + rank_interval * 4 + rack_delay,
+        ClientContact::None => lag + rank_interval * 4 + rack_delay,
     }
 }
 

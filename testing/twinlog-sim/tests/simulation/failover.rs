@@ -115,7 +115,7 @@ fn short_silence_is_no_cut_without_complete_evidence() -> TestResult {
     let slow_interface =
         [Target::Rack(1), Target::Witness].map(|from| Fault::Delay { from, to: Target::Node(0), delay });
     for faults in [&RACK_PAUSE[..1], &RACK_PAUSE[..3], &slow_interface] {
-        assert_no_suspicion(&mut start_cluster(create_config(0))?, faults, 85)?;
+        (0..6).try_for_each(|seed| assert_no_suspicion(&mut start_cluster(create_config(seed))?, faults, 85))?;
     }
     Ok(())
 }

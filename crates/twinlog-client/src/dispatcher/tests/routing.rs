@@ -69,6 +69,20 @@ fn silent_leader_is_left_when_the_other_replica_leads() {
 }
 
 #[test]
+fn probe_reports_a_silent_leader_only_after_its_wait_and_from_format_version_7() {
+    for (format_version, timeout_ms, expected) in [(7, 1000, true), (7, 20, false), (6, 1000, false)] {
+        let mut client = TestClient::new();
+        let metadata = Arc::new(ClusterMetadata { format_version, ..(*create_metadata(1, 2)).clone() });
+        client.dispatcher = Dispatcher::new(metadata, &ClientConfig::default(), [7; _]);
+        client.submit_with(None, create_append(0).into(), timeout_ms);
+        client.receive_calls(NODE_A);
+        client.advance_time(80);
+        let probe = client.receive_one_call(NODE_B).request;
+        assert!(matches!(&probe, Some(Request::GetLeader(query)) if query.is_leader_silent == expected), "{probe:?}");
+    }
+}
+
+#[test]
 fn probe_says_whether_only_reads_wait() {
     for (has_append, expected) in [(false, true), (true, false)] {
         let mut client = TestClient::new();

@@ -161,6 +161,7 @@ impl FailureMonitor {
                 .filter_map(|peer| peer.detector.get_ping_timer().get_wait_duration(now, config))
                 .max()
                 .unwrap_or_default(),
+            slow_round_trip: io.witness.get_rollback_guard().get_slow_round_trip(),
             idle_group_delay: single_failure.map_or(Duration::ZERO, |failure| {
                 failure.get_timeouts(config).idle_fence.saturating_sub(failure.duration)
             }),
