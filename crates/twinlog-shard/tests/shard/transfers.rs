@@ -635,6 +635,8 @@ fn credit_shares_the_next_flush_of_both_replicas_unless_a_call_waits_for_it() {
     let mut pair = ShardPair::start(3);
     // The first transfer shares its period with the flushes of the start.
     pair.execute_transfer(create_transfer("first", [create_credit(1, "carol", 1)])).unwrap();
+    // The deliveries for an idle group wait for no other entry.
+    pair.run_for(Duration::from_millis(300));
     assert_eq!(pair.observe_transfer("awaited", 100), ([2, 2], true));
     pair.run_for(COMMIT_TIME);
 
@@ -646,5 +648,30 @@ fn credit_shares_the_next_flush_of_both_replicas_unless_a_call_waits_for_it() {
 
     assert_eq!(pair.observe_transfer("alone", 0), ([1, 1], false));
     pair.run_for(Duration::from_millis(6));
+    assert_eq!(pair.get_balance(1, "bob"), Some(3));
+}
+
+#[test]
+fn credit_for_a_busy_group_waits_a_few_milliseconds_for_its_next_entry() {
+    let mut pair = ShardPair::start(3);
+    let create_group_payment = |key| AppendRequest { group: Some(1), ..create_payment(key, 1) };
+    let get_last_index =
+        |pair: &ShardPair| pair.nodes[LEADER].shard.get_replica(GroupId(1)).unwrap().get_log().get_last_index().0;
+    pair.execute_transfer(create_transfer("first", [create_credit(1, "bob", 1)])).unwrap();
+    for (key, has_next_entry) in [("shared", true), ("alone", false)] {
+        pair.start_call(LEADER, create_group_payment(key));
+        let last_index = get_last_index(&pair);
+        pair.observe_transfer(&format!("transfer-{key}"), 0);
+        assert_eq!(get_last_index(&pair), last_index);
+        if has_next_entry {
+            pair.submit_calls(
+                LEADER,
+                vec![api::Call { request: Some(create_group_payment("next").into()), ..Default::default() }],
+            );
+        }
+        pair.run_for(Duration::from_millis(if has_next_entry { 1 } else { 7 }));
+        assert_eq!(get_last_index(&pair), last_index + 1 + u64::from(has_next_entry));
+    }
+    pair.run_for(2 * COMMIT_TIME);
     assert_eq!(pair.get_balance(1, "bob"), Some(3));
 }

@@ -1,6 +1,7 @@
 //! The state of one leadership of a group with transfers. The next leader derives its own from the log.
 
 mod corrections;
+mod entry_sharing;
 mod holds;
 mod receiving;
 mod sending;
@@ -14,6 +15,7 @@ use twinlog_state_machine::{AppliedState, CreditReceiver, CreditSender, HoldExpi
 use twinlog_storage::ReadId;
 
 use self::corrections::Corrections;
+use self::entry_sharing::EntrySharing;
 pub(super) use self::holds::WriteOffScan;
 use self::receiving::{Inbox, PendingAcknowledgement};
 pub(super) use self::sending::OutboxLimits;
@@ -25,6 +27,8 @@ use crate::group::safety::LogSafety;
 
 /// The period in which a leader looks for expired holds. A failover can add a second one.
 const TIMER_PERIOD: Duration = Duration::from_millis(250);
+/// The work of the timer may start this much earlier, together with another entry.
+const MAX_TIMER_ADVANCE: Duration = Duration::from_millis(50);
 const TIMERS_PER_SETTLEMENT: u8 = 4;
 
 /// A method that returns `None` has relied on an entry that the [`LeaderLog`] has not accepted, so the state must end.
@@ -38,12 +42,15 @@ pub(crate) struct LedgerLeader {
     /// Set in an inherited state until [`Self::end_recovery_check`].
     may_have_missed_recovery: bool,
     inbox: Inbox,
+    entry_sharing: EntrySharing,
     /// In ascending order of index.
     acknowledgements: VecDeque<PendingAcknowledgement>,
     receiver: CreditReceiver,
     expiry: HoldExpiry,
     /// Set from the timer until no timer of a hold is due.
     is_expiry_due: bool,
+    /// When the timer is due, unless its work is done.
+    timer_due_at: Option<MonotonicTime>,
     timers_since_settlement: u8,
     /// The last entry that the timer has caused. A leader that cannot commit logs no further one.
     timer_index: LogIndex,
@@ -69,7 +76,8 @@ impl LedgerLeader {
         random: &mut impl Rng,
     ) -> Self {
         // The groups that a node takes over together must not settle together.
-        channels.start_timer(now + TIMER_PERIOD.mul_f64(random.random()), handle);
+        let timer_due_at = now + TIMER_PERIOD.mul_f64(random.random());
+        channels.start_timer(timer_due_at, handle);
         Self {
             handle,
             sender: CreditSender::new(state, generation),
@@ -77,10 +85,12 @@ impl LedgerLeader {
             debit_safety: None,
             may_have_missed_recovery: state.has_ledger(),
             inbox: Inbox::default(),
+            entry_sharing: EntrySharing::default(),
             acknowledgements: VecDeque::new(),
             receiver: CreditReceiver::new(state, generation, term),
             expiry: HoldExpiry::default(),
             is_expiry_due: false,
+            timer_due_at: Some(timer_due_at),
             timers_since_settlement: random.random_range(0..TIMERS_PER_SETTLEMENT),
             timer_index: LogIndex(0),
             charged_bytes: 0,
@@ -113,8 +123,14 @@ impl LedgerLeader {
     /// Does the work that new deliveries, commits and copies allow.
     #[inline]
     pub(super) fn advance_ledger(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
-        self.apply_deliveries(log)?;
+        self.apply_due_deliveries(log)?;
+        if self.entry_sharing.has_new_entry(log.get_last_index())
+            && self.timer_due_at.take_if(|due_at| *due_at <= log.get_now() + MAX_TIMER_ADVANCE).is_some()
+        {
+            self.run_periodic_work(log)?;
+        }
         self.expire_holds(log)?;
+        self.entry_sharing.finish_step(log.get_last_index());
         self.load_settled_positions(log);
         self.send_protected_credits(log);
         self.release_acknowledgements(log);
@@ -133,7 +149,17 @@ impl LedgerLeader {
         }
         // The phase survives a pause of the process.
         let period_count = log.get_now().duration_since(due_at).div_duration_f64(TIMER_PERIOD) as u32 + 1;
-        log.get_channels().start_timer(due_at + TIMER_PERIOD * period_count, handle);
+        let next_due_at = due_at + TIMER_PERIOD * period_count;
+        log.get_channels().start_timer(next_due_at, handle);
+        if self.timer_due_at.replace(next_due_at).is_some() {
+            self.run_periodic_work(log)?;
+            log.mark_ready();
+        }
+        Some(())
+    }
+
+    /// Settles credits if that is due, and lets the next [`Self::expire_holds`] look for expired holds.
+    fn run_periodic_work(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
         (self.is_expiry_due, self.has_position_lookup_failed) = (true, false);
         self.timers_since_settlement = (self.timers_since_settlement + 1) % TIMERS_PER_SETTLEMENT;
         if self.timers_since_settlement == 0 {
@@ -147,7 +173,6 @@ impl LedgerLeader {
         {
             self.settle_credits(log)?;
         }
-        log.mark_ready();
         Some(())
     }
 

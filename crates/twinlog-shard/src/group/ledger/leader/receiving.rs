@@ -7,16 +7,19 @@ use twinlog_consensus::{LogIndex, NodeId, ReadRound, prefetch_front};
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery, DeliveryPriority, Rows};
 
+use super::entry_sharing::InboxSchedule;
 use super::{FlushMode, LeaderLog, LedgerLeader};
 use crate::calls::EntryLocation;
 use crate::channels::message::{DeliveryReply, ReplyAddress};
 
 /// Deliveries are rejected while this many bytes of them wait for the disk.
 const MAX_INBOX_BYTES: usize = 2 << 20;
+/// Deliveries of this size wait for no other entry.
+const MAX_DELAYED_BYTES: usize = 2 << 10;
 /// Deliveries are rejected while this many wait for a commit.
 const MAX_PENDING_ACKNOWLEDGEMENT_COUNT: usize = 8192;
 
-/// The deliveries of the current loop iteration, and those behind a disk read.
+/// The deliveries of the current loop iteration, and those that wait for another entry or a disk read.
 #[derive(Default)]
 pub(super) struct Inbox {
     deliveries: VecDeque<(ReplyAddress, Delivery)>,
@@ -30,13 +33,9 @@ impl Inbox {
         self.deliveries.range(..self.batch_length).map(|(_, delivery)| delivery)
     }
 
-    fn select_flush_mode(&self) -> FlushMode {
-        let mut priorities = self.deliveries.range(..self.batch_length).map(|((_, tag), _)| tag.priority);
-        if priorities.any(|priority| priority == DeliveryPriority::High) {
-            FlushMode::Immediate
-        } else {
-            FlushMode::Deferrable
-        }
+    /// Returns whether one of the first `count` deliveries has a high priority.
+    fn has_urgent_delivery(&self, count: usize) -> bool {
+        self.deliveries.range(..count).any(|((_, tag), _)| tag.priority == DeliveryPriority::High)
     }
 
     fn remove_deliveries(&mut self, count: usize) -> impl Iterator<Item = (ReplyAddress, Delivery)> {
@@ -137,6 +136,19 @@ impl LedgerLeader {
         self.acknowledgements.shrink_to(4);
     }
 
+    /// Calls [`Self::apply_deliveries`], unless the inbox may still wait for another entry.
+    pub(super) fn apply_due_deliveries(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
+        let can_wait = (1..MAX_DELAYED_BYTES).contains(&self.inbox.byte_count)
+            && !self.inbox.has_urgent_delivery(self.inbox.deliveries.len());
+        let group_id = log.get_group_id();
+        match self.entry_sharing.poll_inbox(log.get_now(), log.get_last_index(), can_wait) {
+            InboxSchedule::Now => self.apply_deliveries(log)?,
+            InboxSchedule::StartWait(due_at) => log.get_channels().add_waiting_inbox(due_at, group_id),
+            InboxSchedule::ContinueWait => {}
+        }
+        Some(())
+    }
+
     /// Logs or rejects the deliveries of the inbox, until a batch waits for a disk read.
     pub(super) fn apply_deliveries(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
         while !self.inbox.deliveries.is_empty() && !self.inbox_lookup.is_waiting() {
@@ -177,7 +189,8 @@ impl LedgerLeader {
         if inbox.iterate_batch().any(|delivery| delivery.relies_on_local_tail) {
             log.record_exposed_credit();
         }
-        let flush_mode = inbox.select_flush_mode();
+        let flush_mode =
+            if inbox.has_urgent_delivery(inbox.batch_length) { FlushMode::Immediate } else { FlushMode::Deferrable };
         let acknowledgements = log.append_transaction(rows, flush_mode, |transaction| {
             receiver.apply_deliveries(transaction, inbox.iterate_batch())
         })?;
