@@ -3,10 +3,10 @@
 //! A debit has reached a rack once a node there has flushed it or holds it. The scripts of `catch_up.rs` check that what is held
 //! also survives the loss of the other rack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use twinlog_consensus::{CommitMode, Generation, GroupId, LogIndex, NodeId, Replica};
+use twinlog_consensus::{CommitMode, Generation, GroupId, LogIndex, LogPosition, NodeId, Replica};
 use twinlog_proto::format::ClusterVersion;
 use twinlog_shard::Shard;
 
@@ -20,6 +20,10 @@ pub(in crate::checker) struct RackOrder {
     held_indexes: BTreeMap<u32, [LogIndex; 2]>,
     /// By group: the offset up to which the credits are checked.
     checked_offsets: BTreeMap<u32, [u64; 2]>,
+    /// The replicas that read a tail in the other rack at their last observation.
+    takeovers: BTreeSet<(NodeId, GroupId)>,
+    /// By group and rack: the last entry that a takeover has appended. It may commit only afterwards.
+    takeover_ends: BTreeMap<(GroupId, usize), LogPosition>,
     /// By node: its count of barriers that have timed out.
     timeout_counts: BTreeMap<NodeId, u64>,
     /// The debits up to this time are excused, because a barrier has timed out or a node was at format version 6.
@@ -102,6 +106,14 @@ impl Checker {
             let checked_offset = &mut order.checked_offsets.entry(group_id.0).or_default()[rack];
             *checked_offset = self.groups[group_id.0 as usize].get_newest_history().1.get_end_offset();
         }
+        for group_id in shard.list_group_ids() {
+            let was_taking_over = order.takeovers.remove(&(node_id, group_id));
+            order.takeovers.extend(is_taking_over(group_id).then_some((node_id, group_id)));
+            if let Some(replica) = shard.get_replica(group_id).filter(|replica| was_taking_over && !replica.is_leader())
+            {
+                order.takeover_ends.insert((group_id, rack), replica.get_log().get_last_position());
+            }
+        }
         let tail_group_ids = shard.get_storage().iterate_tails().map(|(key, _)| key.group_id);
         shard
             .list_group_ids()
@@ -118,6 +130,13 @@ impl Checker {
         let first_offset = std::mem::replace(checked_offset, end_offset.max(*checked_offset)).min(end_offset);
         for record in &history.records[first_offset as usize..end_offset as usize] {
             let Some(source) = record.source_group.filter(|source| *source != group_id.0) else { continue };
+            if let Some(end) = self.ledger.rack_order.takeover_ends.get(&(group_id, rack))
+                && let Some((_, index)) = history.append_indexes.range(..=record.offset).next_back()
+                && *index <= end.index
+                && history.entry_ids[index.0 as usize - 1].epoch <= end.epoch
+            {
+                continue;
+            }
             require!(
                 self.has_debit_reached_rack(source, record.sequence, rack),
                 Conservation,
