@@ -15,7 +15,7 @@ SERVED_KINDS = ["append", "get", "read", "scan", "trim"]
 BYPASS_VARIANTS = (
     "none stop_leader stop_leader stop_peer stop_holder stop_leader_rack stop_peer_rack isolate_leader cut_racks "
     "cut_peer cut_holder no_witness full_holder full_peer wipe_leader wipe_peer wipe_holder wipe_leader_rack "
-    "wipe_peer_rack restore_leader restore_holder return_leader return_holder"
+    "wipe_peer_rack restore_leader restore_holder return_holder"
 )
 
 

@@ -148,8 +148,10 @@ class Attempt:
         if not (self.code and self.result.logged_on_one_copy and self.has_normalized_flags):
             self.reported_outcome, self.has_wrong_flag = self.code and self.result.outcome, False
             if self.code and self.result.logged_on_one_copy:  # Within its generation, it is as final as any decline.
-                self.has_wrong_flag = (
-                    self.result.logged or request.min_copies == 2 or self.code == "INSUFFICIENT_COPIES"
+                # A producer's refusal for two copies is logged too, and does not wait for them.
+                is_refusal = self.code == "INSUFFICIENT_COPIES"
+                self.has_wrong_flag = self.result.logged or (
+                    not request.producer_id if is_refusal else request.min_copies == 2
                 )
                 self.result.logged, self.result.outcome, self.has_normalized_flags = True, pb.OUTCOME_NOT_APPLIED, True
         self.may_apply = not self.code or self.result.outcome == pb.OUTCOME_UNKNOWN
@@ -1836,6 +1838,8 @@ class HistoryChecker:
 
     def check_availability(self, event):
         """In the window, no call of the Rust client may time out, and no kind of call to a group may fail for 2 s."""
+        if event.get("silent_groups"):
+            self.report("unavailable_in_" + event["variant"], f"no Get was answered: {event}")
         failures = collections.defaultdict(list)
         for attempt in self.attempts:
             if (

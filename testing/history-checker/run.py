@@ -1125,9 +1125,22 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
     def expect_service(self, variant, kinds, delay_s=3, duration_s=4):
         """Records a window in which calls of kinds must be served."""
         time.sleep(delay_s)
-        start = time.monotonic()
-        time.sleep(duration_s)
-        self.log_event("expect_service", start, variant=variant, kinds=kinds)
+        start, stubs = time.monotonic(), list(map(create_stub, self.endpoints))
+
+        def is_served(group):  # The load can pause in a group, or wait in calls from before the window.
+            for stub in itertools.cycle(RANDOM.sample(stubs, len(stubs))):
+                with contextlib.suppress(grpc.RpcError):
+                    return stub.Get(log_pb2.GetRequest(group=group, keys=[b"absent"]), timeout=0.5)
+                if time.monotonic() > start + duration_s:
+                    return False
+                time.sleep(0.02)
+
+        with ThreadPoolExecutor(self.group_count) as executor:
+            silent_groups = [
+                group for group, reply in enumerate(executor.map(is_served, range(self.group_count))) if not reply
+            ]
+        time.sleep(max(0, start + duration_s - time.monotonic()))
+        self.log_event("expect_service", start, variant=variant, kinds=kinds, silent_groups=silent_groups)
 
     def run_availability(self):
         """Holds one row of the table of availability (G23 to G34)."""
