@@ -139,6 +139,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Nodes and copies that only seem to work](cluster/failed-nodes.md)
 - [Formats that can change on a live cluster](cluster/format-versions.md)
 - [Both copies in one rack while the other is lost](cluster/lost-rack.md)
+- [Rebuilds from many nodes to many, and the return of a rack](cluster/rebuild-from-many-to-many.md)
 - [Deltas of the metadata](cluster/metadata-deltas.md)
 - [Merging a node's cached metadata into the store](cluster/metadata-merge.md)
 - [The migration of formats 1 to 3](cluster/migration.md)

@@ -14,7 +14,7 @@ The protocol does not know racks, so nothing in it changes: a group is *colocate
 - **The planner chose the staying replica by rack.** It now uses the leader's pair and the placement, which gives the same result for a pair that spans both racks.
 - **A quarter of each disk stays free.** A full disk stops payments, and no operation drops a second copy.
 - **`replace-rack` renames the old nodes' rack** and drains them, in the edit that adds the new nodes.
-- **Four hours** is longer than a planned power cut. A rack that returns later is copied in full, where it would have caught up.
+- **Four hours** is longer than a planned power cut. The evacuation copies everything, where a returning rack would have caught up.
 
 ## Options that were rejected
 
@@ -40,5 +40,4 @@ The protocol does not know racks, so nothing in it changes: a group is *colocate
 
 ## What remains
 
-- A returned rack deletes its outdated replicas and receives them in full. Keeping them as learners would save that copy.
 - A tail's holder can be the node of the fenced replica, if the rack has only two nodes.

@@ -77,14 +77,42 @@ The final code passed 9 of 9 losses of the reproduction.
 | A full follower held its steps for ever, because credits stay exposed while its rack is full. | The same | It holds nothing after one barrier. |
 | Progress was counted in entries, and one chunk took longer than the timeout. **4 of 160 accounts were overdrawn** in one of five runs on real processes. The cause is inferred, since that run kept no logs. | The reproduction, on a busy machine | A chunk in transit counts. |
 | That was not enough. Later runs had 10 and 4 overdrafts: the pacer had overloaded the link, all peers were suspected, and so no stream ran. | The same, with logs | A connected peer counts, and [the pacer](../protocol/catch-up-pacing.md#starved-machines) probes it. |
-| A late duplicate of a status looked like progress. | The test of a stuck group | A status repeats the number of its question. |
+| A late duplicate of a status looked like progress. | The test of a stuck group | A status repeats the number of its question, and only the first answer to it counts. |
+
+## The model check
+
+`credit_order/model.rs` runs the real coordinator, participants and held inputs on two leaders and two followers. After each step it drops the leaders' rack, lets the followers finish, and requires the debit of each applied credit.
+It found three gaps, which thousands of simulated seeds had missed. Each needs the loss of the rack within milliseconds of a release.
+
+| Gap | Fix |
+|---|---|
+| The release is lost with a connection. The leader then sends its credits unheld, and nobody tells the follower that holds their debits. | A node repeats its releases on each new connection. |
+| After a flap, the mark of a second round replaced the entries of the first, whose release was still on its way. | Entries stay as long as their mark. |
+| A leader forgot its debits at the release. A second round, started by a late request, then passed before the first release had reached that leader's follower. This needs no flap. | Marked debits count as missing until they are applied. |
+
+| Budgets beside the first cut | Rounds | States |
+|---|---|---|
+| 2 debits | 2 | 133,598 |
+| 2 debits, a flap, with liveness from each state | 1 | 215,660 |
+| 2 debits, a flap | 2 | 4,224,244 |
+| 2 debits, a poll, a duplicate | 1 | 911,694 |
+| 3 debits, a flap | 1 | 1,764,713 |
+| 2 debits, an abandoned round | 2 | 1,289,680 |
+
+The search is a loop of 20 lines. `stateright` brings `serde_json`, whose `PartialEq` for integers broke the type inference of other tests in the crate.
+
+## Large backlogs
+
+A node with a busy group has 20 MB after 12 s, and held only 8 MiB of entries. Each further group then needed a snapshot of its whole memtable. A follower now reports its free space once that is below 1 GiB, and holds up to 1/16 of that
+and 1/32 of the memory budget for each sender. Held entries pass at four times the rate of others, since they cost no flush. They are applied 1,024 per iteration, the groups in turn. Before, the first append after the release applied
+a group's whole backlog in one iteration. These changes were not timed separately.
 
 ## What remains
 
 - The loss of the rack after a barrier that has given up can reverse the credits of the stuck groups. So can the loss of a survivor's disk before it, and a takeover from a tail. Each needs a second fault.
   A tail in the other rack that is held like a follower's log would close the first case.
 - A follower that restarts between the release and its flush loses what it held. That matters only if the other rack is lost in the same moment.
-- The barrier was not model-checked. Its argument is in `coordinator.rs`, and the simulator checks its result.
+- A link that flaps between a node's confirmation and the release makes its leader offer a new snapshot, which replaces the marked one. That too matters only if the rack is lost in the same moment. Entries have no such gap.
 
 ## Where features meet
 

@@ -55,7 +55,7 @@ The second case also covered the credits after the rack's return, until 0.7.0. A
 | Credits flow between two groups that are both still in one rack | The payee's group moves first half of the time, so the reversal remains. |
 | A tail in the returned rack | It does not continue the outdated replica there, so no recovery can use it. |
 
-The remedy is a faster return: the outdated replica should become the learner, and get only what it has missed. That is not built.
+The remedy is a faster return: the outdated replica [now becomes the learner](../cluster/rebuild-from-many-to-many.md#the-return-of-an-evacuated-rack), and gets only what it has missed.
 
 ## Cost
 

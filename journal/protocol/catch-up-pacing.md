@@ -56,9 +56,49 @@ The pause script then passed 12 of 12 runs. Independently of the probes, a backl
 
 A suspected peer got no probes, but its chunks continued. So a rate that had overloaded a narrow link stayed, with a suspicion every 0.5 s. It is now probed too.
 
+## The last groups were no fault of the pacer
+
+On 600 machines, the second version still paired its last 15 groups after 10 s. The simulator's benchmark got loop iterations that take time (`--iteration-us`), with the clock read at their start, and a busy key.
+It showed a livelock at any rate of the pacer. A new write refunded its bytes to the current round of entries, and sending those restarted the wait for the next round. So a group whose writes were less than
+a round trip apart got exactly as many bytes as it wrote, and the groups behind it got none. Refunds now have their own counter. Rounds also overlap up to 128 KiB, and a late loop merges up to eight.
+
+Time until all are paired, in ms, with 40 nodes, 11,000 calls/s of which 15% go to one key, and a cut of 8 s. Each is one seed.
+
+| Machines | Before | Before, without the pacer | The new rounds alone |
+|---|---|---|---|
+| Shared hosts | 770 | 246 | 266 |
+| 8 nodes starved, iterations of 0.5 ms | 1,798 | 1,520 | 360 |
+| 4 starved, iterations of 4 ms | Over 60,000 | Over 60,000 | 1,004 |
+| The same with transfers | 16,686 | 16,392 | 1,292 |
+
+The larger rounds overfilled the tiny disks of the simulator's tests. So a follower now reports its free space, and the entries in flight stay within 1/16 of it.
+
+## Busy machines filled the link
+
+The model of the unit test had no event loops. With them, the second version let the queue of a limited link grow to hundreds of milliseconds, which probably explains the p99 of 193 ms below. It had three causes:
+
+- A growing queue raised the measured jitter, and with it the tolerated delay. The noise now comes from the echoes, which do not pass that queue.
+- The first probes to each peer could show no delay, and still raised the rate. The first one no longer counts.
+- A decrease needs three probes, and each waits longer than the last. A node now pauses while its echoes are overdue, and its rate grows by at most 2.4 in the time of one feedback.
+
+The p99 of the queue in ms, with 20 senders on 160 Mbit/s and with 300 on 10 Gbit/s, and the 99th percentile of the time for 8 MB on an unlimited link. These are from a variant of that test with a longer tail of delays.
+
+| Machines | Before | With the three changes | Also four probes instead of three, and faster growth |
+|---|---|---|---|
+| Quiet | 1.9, 1.5, 138 | 1.9, 1.9, 157 | 2.2, 2.1, 150 |
+| Iterations of 0.2 ms | 18, 28, 179 | 3.7, 3.8, 183 | 4.3, 4.3, 175 |
+| Shared hosts | 43, 53, 231 | 8.5, 6.8, 291 | 13, 11, 242 |
+| Starved for 40% | 231, 330, 405 | 17, 26, 2,270 | 40, 40, 862 |
+| Iterations of 4 ms | 260, 656, 565 | 31, 19, 856 | 46, 29, 644 |
+
+The last column also ends the slow growth after a time instead of a count of probes. The product takes the fourth probe only from 1 ms of noise. A start at 128 KB/s first raised the worst queue to 47 ms, and a shorter pause limit took that back.
+On machines that are starved and also behind a full link, the queue can still reach the timeout of a ping.
+
+A part of a tail waited for as long as it took at the initial rate, which was 2 s, and the pacer had forgotten its rate by then. It now follows the growing rate.
+
 ## Results in the simulator
 
-Single runs of `twinlog-sim benchmark`, before the changes of the last section.
+Single runs of `twinlog-sim benchmark`, of the first version.
 
 | Run | Result |
 |---|---|

@@ -174,6 +174,8 @@ async fn run_round(
         || !dead_node_ids.is_empty()
         || !lost_node_ids.is_empty()
         || has_colocated_group
+        // The rebuild of a wiped node may be faster on several.
+        || reports.values().flatten().any(|status| status.gauges.get("storage_incoming_transfers") > Some(&1))
         || !full_node_ids.is_empty()
         || !slow_nodes.evacuated_node_ids.is_disjoint(&used_node_ids)
         || !filter_nodes(&conditions, |node| node.is_draining).is_disjoint(&used_node_ids)

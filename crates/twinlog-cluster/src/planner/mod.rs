@@ -3,6 +3,7 @@
 mod full_nodes;
 mod node_actions;
 mod racks;
+mod rebuilds;
 mod slow_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -284,6 +285,9 @@ impl<'a> Planner<'a> {
                 NodeAction::CancelEvacuation if destinations.contains(&node_id) => self.cancel_moves_from_node(node_id),
                 NodeAction::CancelEvacuation | NodeAction::Keep => {}
             }
+        }
+        if goal.requested_move.is_none() {
+            self.spread_rebuilds(&destinations);
         }
         if let Some(request) = goal.requested_move.filter(|request| rack.contains(&request.to_node_id)) {
             self.start_requested_move(request, rack, &destinations);

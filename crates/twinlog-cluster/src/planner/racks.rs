@@ -108,9 +108,21 @@ impl Planner<'_> {
                 .filter(|node_id| self.has_copy_without(group, *node_id))
                 .filter(|id| self.find_staying_node(group, *id).is_some_and(|staying| racks.is_same_rack(staying, *id)))
                 .max_by_key(|id| (!is_member(*id), self.conditions[id].is_draining, self.get_replica_count(*id)));
-            // A node that returns before the move has ended only has to catch up.
-            let returned_node_id = leaving_node_id
-                .filter(|id| destination_rack.destinations.contains(id) && self.space.can_add_group(*id, group));
+            // A node that has kept its outdated replica, or that returns before the move has ended, only has to catch up. The
+            // credits of the group wait until then (X21).
+            let replicas = &self.replicas_by_group[group];
+            let generation = self.leaders[group].map(|(_, leader)| leader.generation);
+            let can_catch_up = |id: &u32| {
+                let replica =
+                    replicas.get(id).filter(|replica| Some(replica.generation) == generation && !replica.damaged);
+                let rank = (leaving_node_id == Some(*id), replica.map(|replica| replica.last_index));
+                (rank > (false, None) && ![primary_node_id, secondary_node_id].contains(id)).then_some((rank, *id))
+            };
+            let candidates = replicas.keys().chain(&leaving_node_id).filter_map(can_catch_up);
+            let returned_node_id = candidates
+                .filter(|(_, id)| destination_rack.destinations.contains(id) && self.space.can_add_group(*id, group))
+                .max()
+                .map(|(_, id)| id);
             let destinations =
                 if returned_node_id.is_some() { returned_node_id.as_slice() } else { &destination_rack.destinations };
             if from_node_id.is_none_or(|node_id| self.start_move(group, node_id, destinations) == MoveStart::Delayed) {

@@ -2,9 +2,11 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use twinlog_cluster::MoveGoal;
+use twinlog_proto::v1::CreditState;
 use twinlog_sim::{Fault, Simulation, SimulationConfig, Target, Violation};
 
 use crate::support::*;
+use crate::transfers::execute_transfer;
 
 pub fn lose_rack(simulation: &mut Simulation) {
     let node_ids = (1..simulation.get_metadata().nodes.len() as u32).step_by(2);
@@ -96,6 +98,44 @@ fn rack_loss_before_the_pairing_and_beside_power_losses_needs_no_recovery() {
     for seed in 0..60 {
         assert_eq!(run_random_schedule(seed, false), Ok(()), "seed {seed}");
     }
+}
+
+/// Returns a cluster whose rack 1 has just returned with outdated replicas, and the size of those.
+fn return_evacuated_rack(config: SimulationConfig) -> Result<(Simulation, u64), Violation> {
+    let group_count = config.group_count as usize;
+    let mut simulation = start_cluster(SimulationConfig { has_client_trims: false, ..config })?;
+    simulation.run_for(60 * SECOND)?;
+    let stored_bytes = simulation.sum_metric("storage_segment_bytes")? / 2;
+    lose_rack(&mut simulation);
+    wait_for_colocated_groups(&mut simulation, group_count)?;
+    simulation.end_all_faults();
+    simulation.run_for(3 * SECOND)?;
+    Ok((simulation, stored_bytes))
+}
+
+#[test]
+fn returned_rack_receives_only_what_it_has_missed() -> TestResult {
+    let (mut simulation, stored_bytes) = return_evacuated_rack(SimulationConfig::new(0, 10, 5))?;
+    let count_sent_bytes = |simulation: &mut Simulation| {
+        Ok(simulation.sum_metric("storage_transfer_sent_bytes")? + simulation.sum_metric("catch_up_bytes")?)
+    };
+    let earlier_bytes = count_sent_bytes(&mut simulation)?;
+    restore_rack(&mut simulation);
+    wait_for_colocated_groups(&mut simulation, 0)?;
+    let sent_bytes = count_sent_bytes(&mut simulation)? - earlier_bytes;
+    assert!(sent_bytes < stored_bytes / 3, "{sent_bytes} bytes were sent for replicas of {stored_bytes}");
+    simulation.finish()
+}
+
+#[test]
+#[ignore = "expected failure: a pair has no tail, so its debits reach the returned rack only with the move"]
+fn credits_do_not_wait_for_the_move_to_a_returned_rack() -> TestResult {
+    let config = SimulationConfig { transfer_share: 1.0, channel_message_loss: 0.0, ..SimulationConfig::new(0, 4, 2) };
+    let (mut simulation, _) = return_evacuated_rack(config)?;
+    simulation.change_cluster(None, MoveGoal { refused_moves: [(1, 0), (3, 0)].into(), ..MoveGoal::default() });
+    wait_for_colocated_groups(&mut simulation, 1)?;
+    assert_eq!(execute_transfer(&mut simulation, 0, 1)?, Ok(CreditState::Applied));
+    Ok(())
 }
 
 #[test]

@@ -270,6 +270,20 @@ fn credits_of_a_rebuild_continue_in_and_after_a_rack_cut() -> TestResult {
 }
 
 #[test]
+#[ignore = "expected failure: only the peers of a survivor know that its rack should win the cut"]
+fn credits_of_a_rebuild_continue_in_a_cut_of_large_racks() -> TestResult {
+    let config =
+        SimulationConfig { transfer_share: 1.0, channel_message_loss: 0.0, ..SimulationConfig::new(0, 24, 72) };
+    let mut simulation = start_cluster(SimulationConfig { request_rate: 1000.0, ..config })?;
+    simulation.inject_fault(Fault::Wipe { node_id: NODE_A }, SECOND);
+    simulation.start_fault(Fault::SlowJobs { node_id: NODE_A, delay: 36_000 * SECOND });
+    simulation.run_for(5 * SECOND)?;
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(4 * SECOND)?;
+    Rebuild { simulation, paired_group: 36 }.check_credits()
+}
+
+#[test]
 fn debits_of_a_rebuild_wait_without_a_holder_and_are_paid_once_one_returns() -> TestResult {
     let mut rebuild = start_rebuild(0)?;
     rebuild.check_credits()?;

@@ -50,6 +50,23 @@ fn groups_of_a_lost_rack_are_colocated_evenly_and_return_with_it() {
 }
 
 #[test]
+fn groups_return_to_the_nodes_that_have_their_outdated_replicas() {
+    let mut metadata = create_metadata(5, 20);
+    let (original_groups, outdated_reports) = (metadata.groups.clone(), create_healthy_reports(&metadata));
+    complete_moves(&mut metadata, &[5, 6, 7, 8, 9]);
+    let mut reports = create_healthy_reports(&metadata);
+    reports.extend(outdated_reports.into_iter().filter(|(node_id, _)| *node_id >= 5));
+    (5..10).for_each(|node_id| {
+        get_node(&mut reports, node_id).replicas.iter_mut().for_each(|replica| replica.set_role(ReplicaRole::Follower))
+    });
+    let plan = plan_with_lost_nodes(&metadata, &reports, &[]);
+    let list_returned_nodes = |groups: &[GroupPlacement]| {
+        Vec::from_iter(groups.iter().map(|placement| placement.primary_node_id.max(placement.secondary_node_id)))
+    };
+    assert_eq!(list_returned_nodes(&plan.groups), list_returned_nodes(&original_groups));
+}
+
+#[test]
 fn colocation_needs_the_loss_of_most_of_the_rack() {
     for (failed_node_ids, lost_node_ids, expected_node_id) in
         [(&[2, 3][..], &[2, 3][..], 1), (&[2, 3], &[], 2), (&[2], &[2], 3)]

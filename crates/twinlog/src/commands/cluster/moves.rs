@@ -224,6 +224,15 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         wait_for_new_nodes(&editor, options, new_nodes, needs_replicas).await?;
     }
     wait_for_moves(&editor, &procedure.goal, options, planned_count).await?;
+    if let Command::ReplaceNode { node_id, .. } = command
+        && let Some(new_node_id) = procedure.goal.replacement_node_id
+    {
+        // Large groups with one copy are rebuilt on many nodes. The new node gets its share once they are paired.
+        let groups = editor.load_metadata().await?.metadata.groups;
+        if count_replicas(&groups, new_node_id) * 2 < count_replicas(&previous_groups, node_id) {
+            wait_for_moves(&editor, &MoveGoal { rebalance: true, ..procedure.goal.clone() }, options, 1).await?;
+        }
+    }
     let leaving_node_ids = procedure.list_leaving_nodes();
     wait_for_tails(&editor, options, &leaving_node_ids).await?;
     let metadata = match &procedure.last_changes[..] {
@@ -251,8 +260,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
 fn check_drains(metadata: &ClusterMetadata, node_ids: &BTreeSet<u32>) -> anyhow::Result<()> {
     for node in node_ids.iter().filter_map(|node_id| metadata.find_node(*node_id)) {
         let node_id = node.node_id;
-        let placements = metadata.groups.iter().filter(|placement| placement.list_node_ids().any(|id| id == node_id));
-        let replica_count = placements.count();
+        let replica_count = count_replicas(&metadata.groups, node_id);
         ensure!(
             node.state() == NodeState::Draining && replica_count == 0,
             "another command, such as `twinlog cluster add-node`, has ended the drain of node {node_id}, which has \
@@ -260,6 +268,10 @@ fn check_drains(metadata: &ClusterMetadata, node_ids: &BTreeSet<u32>) -> anyhow:
         );
     }
     Ok(())
+}
+
+fn count_replicas(groups: &[GroupPlacement], node_id: u32) -> usize {
+    groups.iter().filter(|placement| placement.list_node_ids().any(|id| id == node_id)).count()
 }
 
 /// Counts the nodes of `current` that had no complete replica under `previous`.

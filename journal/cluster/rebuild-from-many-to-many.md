@@ -1,0 +1,56 @@
+# Rebuilds from many nodes to many, and the return of a rack
+
+## Problem
+
+A wiped node received all its 13 groups itself. One pair of nodes copied 134 MB/s, so 267 GB meant 35 minutes on one copy. The target is 10 minutes, or 445 MB/s.
+
+The controller's rebuild of a dead node already used many destinations, because each move goes to the emptiest node, and nodes differ by one replica. That failed whenever one node was far emptier than the others:
+after a wipe, in `replace-node`, and in any rebuild that follows one of those.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A faster receiver | It needs 445 MB/s of decoding, indexing and writing on one disk, beside the WAL of the groups that have paired. |
+| More sources | A group has one survivor. Four peers need 111 MB/s each, and more peers per node cost connections and batching at all times. |
+| **Each large group gets a destination of its own** | Chosen. A destination needs 34 MB/s, which is the guaranteed rate of a transfer. |
+
+The planner has no state, so the rule is one pass over the placement (`planner/rebuilds.rs`). A copy is redirected if another node would have received all of it, and 256 MiB more, before its present destination is done.
+So a group that is alone on its destination never moves again, and small clusters behave as before. A replica that only has to catch up is never given up.
+
+The cost is a second copy of the data: the wiped node is then nearly empty. `replace-node` refills the new node once all groups are paired. After a wipe that is left to `cluster rebalance`, as after the return of a dead node.
+The controller does not do it, because it cannot tell such a node from one that an operator keeps empty.
+
+## The return of an evacuated rack
+
+A returned node keeps its outdated replicas, and a leader uses one as its learner if the placement names that node. But the planner chose the emptiest node, so nearly every group was copied in full: 80 TB, or 18 hours at 10 Gbit/s,
+during which its credits waited. It now chooses the node with the outdated replica. An outage of four hours leaves about 750 GB, or 10 minutes, by calculation.
+
+Credits still wait for that (`credits_do_not_wait_for_the_move_to_a_returned_rack` is expected to fail). A tail in the returned rack would end the wait at once. But a pair has no tail, so each group would have to give up
+its second replica for one, and a recovery could not use that tail until it continues the outdated replica, which takes the same bytes. Paying the debits anyway would weaken X21.
+
+## A cut during a rebuild
+
+If the other rack wins a cut, a rebuilding group stays with its survivor, and its credits wait for the heal. No message crosses, so only another winner can help. That was not built:
+
+| Option | Assessment |
+|---|---|
+| Solo leaders rank above clients | If the clients reach only the other rack, all groups are then unavailable, for the sake of 13. |
+| All nodes learn which rack has solo leaders | Today only the peers of those do, so in a large cluster the leaders' rack wins anyway. A flag would need about 75 hops. With leaders in one rack, it would also make every such cut elect 4,000 leaders. |
+
+`credits_of_a_rebuild_continue_in_a_cut_of_large_racks` is expected to fail. A shorter rebuild makes the case rarer.
+
+## Where features meet
+
+| Feature | Effect |
+|---|---|
+| A failover | A group without a leader is not redirected. |
+| One copy with a tail | Unchanged: the group is in a rebuild until any learner has paired. |
+| A move or rebuild | The limits on moves apply. A planned move of a paired group is never redirected, and `move-group` redirects nothing. |
+| A forced recovery and its repair | The recovered groups have one copy, and are spread too. An outdated replica of an earlier generation is not preferred. |
+| Backup and restore | Neither uses the placement. |
+| Retention | An outdated replica that a trim has passed gets a whole snapshot. |
+| A full disk | A destination needs space, as in any move. Without one the copy stays where it is. |
+| Access lists | The controller edits the placement as before. |
+| A wrong clock | No time enters the decision. |
+| The rolling upgrade | No format changes. A controller of 0.6.0 completes the moves, and starts none of them. |
