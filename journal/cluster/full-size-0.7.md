@@ -72,3 +72,51 @@ The samples of the witness machines were missing for the same reason. The cluste
 ## The second series (3faf27e7)
 
 **Questions.** Does the corrected pacer pair 600 nodes in time, also with transfers on saturated machines? What does the quiet takeover leave of the worst second? And what fails at 1,950 nodes, where this design has not run?
+
+The floor of the round trip was 3 ms, and a tenth of the machines lost 9% or more of their CPU time. No call failed, and the histories had no violation.
+
+| Run, p50 / p99 | Healthy | One copy | Over healthy | Worst second, longest call | Paired after |
+|---|---|---|---|---|---|
+| 600 nodes, CAS service without relays | 6.3 / 51 | 18.8 / 58 | 3.0 | 147, 335 | **10.4 s** |
+| 1,950 nodes, 20,000/s, 24 relays | 6.1 / 56 | 11.6 / 55 | 1.9 | **2,839, 3,008** | **9.7 s** |
+
+- The pacer was not the cause of the late pairing. 97% of the writes had two copies after a second, and about 20 busy groups were in [a livelock](../protocol/catch-up-pacing.md).
+- At 1,950 nodes the storm took the CAS service's leader away. The nodes made 127,000 CAS for 40,000 fences, and no write committed for 2 s.
+- Two results were lost through mistakes. The driver wiped the nodes of a run with transfers while the checker still read them, and the archives of the leaders' rack exceeded the size of one fetch.
+
+## The third series (ddb3ed25)
+
+**Questions.** Do the relays' parallel reads reach the targets on one copy, with both stores? Does the end of the livelock pair 600 nodes in a second? What do the cheaper credits save? Does a bypass lower the healthy p99 on machines with stolen CPU time?
+
+Twelve relays had four cores each. **These hosts were faster than all earlier ones,** with a round trip of about 1 ms and almost no stolen time, so only the ratios compare with the other series.
+The floor was not measured. No call failed, and no history had a violation.
+
+| Run, p50 / p99 | Healthy | One copy | Catch-up | Over healthy (target) | Worst second, longest call | Paired after |
+|---|---|---|---|---|---|---|
+| 600 nodes, CAS service | 2.5 / 8.7 | 5.5 / 13.8 | 2.6 / 15 | 2.15 (1.8). At the leader, p99: 2.2 (1.8) | 83, 1,101 | 1.6 s |
+| etcd with TLS, bypasses on | 2.8 / 9.2 | 9.9 / 48 | 3.5 / 105 | 3.5 (2.5) | 190, 437 | 0.57 s |
+| Transfers and holds, CAS service | 3.4 / 18.5 | 8.2 / 30 | 6.4 / 75 | 2.5 | 101, 700 | 4.7 s |
+| 1,950 nodes, 40,000 groups, 20,000/s | 3.3 / 9.5 | 6.2 / 16.7 | 3.3 / 31 | 1.85 (2.5) | 207, 302 | 1.6 s |
+
+Payments with the CAS service. Shares are of one core, for the median leading node.
+
+| Phase | Time | Limit | Nodes done: half, 90%, last | User, kernel, waiting for a core; a flush runs | Mean waits of a write | Why the last were last |
+|---|---|---|---|---|---|---|
+| Healthy | p50 2.5, p99 8.7 (4.8 at the leader) | p50 about 2.3: two round trips and a flush | | 7%, 5%, 3%; 15% | Flush 0.3, peer 1.4 | Whole machines were silent for up to a second, and failed over. The cause is unknown. |
+| Detection | | 50 | 57, 73, 217 | Not measured | | The nodes of one such machine |
+| Takeover | p99 of its first second 83 | About 60 | Fenced: 89, 108, 324 | 11%, 7%, 11%; 29% | Witness 4.3 | The same |
+| One copy | p50 5.5, p99 13.8 (10.4 at the leader) | p50 about 3.3: three round trips | | 11%, 8%, 12%; 32% | Flush 0.4, **witness 4.2** | 5.5 on the busiest machines, whose nodes wait for a core for 45% of the time |
+| Catch-up | 1,607 | Under 100 | 180, 301, 1,607 | 8%, 5%, 4%; 15% | Flush 0.3, peer 1.5 | Not traced. Under 0.2% of the next second's writes had one copy. |
+
+What this shows:
+
+1. A write on one copy still waits for the witness, now for 4.2 ms where its two round trips take 2. Neither the relays (33% busy) nor the store (19%) are saturated.
+2. With etcd, that wait is 8.6 ms. One member used 2.5 cores and the others 0.6, so the relays all read from one.
+3. The storm at 1,950 nodes is gone: each group made one read and one CAS.
+4. A transfer took 700 µs of node CPU and a payment 423, with 1.95 channel messages, 3.8 entries and 1.6 flushes per call. The leaders' machines were 68 to 77% busy, which explains the p99 of 18.5.
+   No group paired in the first second after the heal, and credits had a p99 of 1.1 s then.
+5. A payment wrote 20,200 bytes, more than the 17,900 of 0.6.0, because faster machines batch less.
+6. No node was bypassed. That shows no false verdict, but these machines had no lasting slowness.
+7. The trial balance of a million accounts took 0.9 s after 6.9 million calls.
+
+For the next run: wipe at the start of a run, not at its end, and fetch each rack separately. A run then takes 2.5 to 3.5 minutes.
