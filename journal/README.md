@@ -80,6 +80,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The cost of retention](storage/retention-cost.md)
 - [Combining two replicas that have both lost entries](storage/row-recovery.md)
 - [Scanning the live keys](storage/scan.md)
+- [Scans that cost as much as their result](storage/scan-index.md)
 - [Segments, trimming and the manifest](storage/segments.md)
 - [The parts of storage](storage/storage-parts.md)
 - [The shared WAL](storage/wal.md)
@@ -94,6 +95,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The backup and its files](ledger/backup.md)
 - [Consumers and named cursors](ledger/consumers.md)
 - [Restoring a backup](ledger/restore.md)
+- [A backup and a restore in parts](ledger/divided-backup.md)
 - [History and reads from a time](ledger/statements.md)
 - [Carrying credits between nodes](ledger/credit-delivery.md)
 - [Idempotency keys and expiring records](ledger/idempotency-keys.md)
@@ -144,6 +146,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Merging a node's cached metadata into the store](cluster/metadata-merge.md)
 - [The migration of formats 1 to 3](cluster/migration.md)
 - [Placement, moves and the controller](cluster/placement-and-controller.md)
+- [A rebalance by size](cluster/rebalance-by-size.md)
 - [2,000 nodes on one machine](cluster/design-size.md)
 - [The metadata and the status at 2,000 nodes](cluster/calls-to-all-nodes.md)
 - [Revoking a certificate](cluster/revocation.md)

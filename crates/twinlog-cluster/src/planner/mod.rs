@@ -3,6 +3,7 @@
 mod full_nodes;
 mod node_actions;
 mod racks;
+mod rebalance;
 mod rebuilds;
 mod slow_nodes;
 
@@ -73,7 +74,7 @@ pub struct MoveGoal {
     pub slow_nodes: SlowNodeGoal,
     /// The [`MovePlan::refused_moves`] of recent plans, which are not repeated.
     pub refused_moves: BTreeSet<(u32, u32)>,
-    /// Evens out the replica counts within each rack, assigns the preferred leaders, and relieves every full node.
+    /// Evens out the replica counts and sizes within each rack, assigns the preferred leaders, and relieves every full node.
     pub rebalance: bool,
     pub requested_move: Option<RequestedMove>,
     /// A new node that replaces another. It receives replicas even while it is slow, as its first flushes can be.
@@ -440,39 +441,6 @@ impl<'a> Planner<'a> {
         let can_move = destinations.contains(&request.to_node_id) && self.has_copy_without(group, from_node_id);
         if !can_move || self.start_move(group, from_node_id, &[request.to_node_id]) != MoveStart::Started {
             self.plan.waiting_count += 1;
-        }
-    }
-
-    fn rebalance_rack(&mut self, node_ids: &[u32]) {
-        let total_count: usize = node_ids.iter().map(|node_id| self.get_replica_count(*node_id)).sum();
-        let mut sorted_node_ids = node_ids.to_vec();
-        sorted_node_ids.sort_by_key(|node_id| std::cmp::Reverse(self.get_replica_count(*node_id)));
-        // The fullest nodes keep the remainder of the division, which needs the fewest moves.
-        let target_counts: BTreeMap<u32, usize> = (sorted_node_ids.iter().enumerate())
-            .map(|(rank, &node_id)| {
-                (node_id, total_count / node_ids.len() + usize::from(rank < total_count % node_ids.len()))
-            })
-            .collect();
-        for node_id in sorted_node_ids {
-            let mut is_delayed = false;
-            for group in self.groups_by_node[&node_id].clone() {
-                if self.get_replica_count(node_id) <= target_counts[&node_id] {
-                    break;
-                }
-                let is_converged = self.plan.groups[group].leaving_node_id.is_none()
-                    && self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired);
-                if is_converged {
-                    let needs_replica = |node_id: &u32| self.get_replica_count(*node_id) < target_counts[node_id];
-                    let destinations: Vec<u32> = node_ids.iter().copied().filter(needs_replica).collect();
-                    is_delayed |= self.start_move(group, node_id, &destinations) == MoveStart::Delayed;
-                } else {
-                    is_delayed = true;
-                }
-            }
-            // An imbalance that no node has the space to correct stays.
-            if is_delayed {
-                self.plan.waiting_count += self.get_replica_count(node_id).saturating_sub(target_counts[&node_id]);
-            }
         }
     }
 
