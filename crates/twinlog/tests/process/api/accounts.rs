@@ -227,7 +227,7 @@ async fn declaration_waits_for_two_copies() {
 }
 
 #[tokio::test]
-async fn repair_declares_a_lost_ledger_again_and_replays_a_credit_to_a_lost_account() {
+async fn repair_declares_a_lost_ledger_again_and_replays_a_credit_to_a_frozen_account() {
     let shell = Shell::new(TestCluster::start(4, 8).await);
     let (cluster, client) = (&shell.cluster, shell.cluster.connect_client().await);
     client.declare_ledger("eur/").await.unwrap();
@@ -240,10 +240,16 @@ async fn repair_declares_a_lost_ledger_again_and_replays_a_credit_to_a_lost_acco
     let (lost_groups, node_id) =
         super::transfers::lose_payment(cluster, &client, payment.with_idempotency_key("lost")).await;
     let groups = lost_groups.join(",");
-    let recovery = format!("cluster recover --group {groups} --keep-node {node_id} --accept-data-loss --timeout 2m");
+    let recovery =
+        format!("cluster recover --group {groups} --keep-node {node_id} --accept-data-loss --skip-repair --timeout 2m");
     let has_recovered = async || shell.run_with_input(&recovery, b"").status.success();
-    wait_until("the recovery and its repair", CONDITION_TIMEOUT, has_recovered).await.unwrap();
+    wait_until("the recovery", CONDITION_TIMEOUT, has_recovered).await.unwrap();
+    client.change_group_ledgers(group, LedgerChange::Add("eur/".into())).await.unwrap();
+    shell.get_text(&format!("account open eur/shop --group {group} --state frozen"));
+    shell.assert_fails("ledger list --timeout 2m", "some groups do not enforce a ledger");
 
+    let has_repaired = async || shell.run_with_input("credits repair", b"").status.success();
+    wait_until("the repair", CONDITION_TIMEOUT, has_repaired).await.unwrap();
     assert_eq!(shell.get_text("ledger list --timeout 2m"), "eur/\n");
     let credit = read_log(&client, group).await.into_iter().rfind(|record| record.key == "eur/shop").unwrap();
     assert_eq!((credit.parse_balance(), credit.debit.unwrap().reference), (Some(5), "lost".into()));
