@@ -16,6 +16,21 @@ In 0.6.0, `eur/alice` could pay `jpy/alice`, a credit created a misspelled accou
 
 A change names the version that it replaces, so that a delayed attempt cannot undo a later change. Group 0 changes first, which orders two declarations that overlap.
 
+## Cost
+
+Instructions per call in the leader's and the follower's shard, by Callgrind on `shard_bench --groups 100 --accounts 5000`, as the difference between 60,000 and 20,000 calls.
+A transfer has two credits, and its keys and its idempotency key have 24 bytes.
+
+| | Before (e86e4581) | With [identity](payment-identity.md) | And `--ledger` |
+|---|---|---|---|
+| A payment | 34,100 | 34,800 | |
+| A transfer | 82,800 | 88,300 | 89,500 |
+| A transfer, with the storage jobs and the harness | 116,400 | 130,100 | 130,900 |
+
+The budget was 5% of the saturated rate, and these counts exceed it. There is no further lookup or row. Most of the cost is bytes: each copy of a credit has 8 bytes, the payer and the key,
+which makes about 170 bytes for this transfer. A pending credit takes about 170 bytes of memory instead of 100.
+Two of the three copies are in the debit's own entry, which already has all three fields. Deriving those would save the most, but a compacted entry would then have to keep them.
+
 ## Where features meet
 
 | With | Result |

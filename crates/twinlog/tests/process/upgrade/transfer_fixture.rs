@@ -242,6 +242,22 @@ async fn transfers_of_format_6_are_recovered_from_their_tails_and_restored_from_
     check_transfer_fixture(6).await;
 }
 
+/// Finalizes the upgrade, and puts the accounts of the previous release into a ledger.
+async fn declare_ledger_of_old_accounts(fixture: &Fixture, client: &Client) {
+    let error = client.declare_ledger("alice").await.unwrap_err();
+    assert!(error.is_not_applied() && error.message.contains("finalize-upgrade"), "{error}");
+    fixture.cluster.require_success(Release::Current, FINALIZE_COMMAND).await;
+    let is_declared = async || client.declare_ledger("alice").await.is_ok();
+    wait_until("the declaration", CONDITION_TIMEOUT, is_declared).await.unwrap();
+    assert!(client.append(create_small_transfer(0, "pending")).await.unwrap().deduplicated);
+    let error = client.append(create_small_transfer(0, "outward")).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::InvalidArgument, "{error}");
+    let payment = AppendRequest::new_transfer(Payer::new("alice"), [Credit::new("alice", 1).with_group(1)]);
+    let payment = AppendRequest { group: Some(0), credit_wait_ms: 50_000, ..payment.with_idempotency_key("inside") };
+    let reply = client.append(payment).await.unwrap();
+    assert_eq!(reply.credit_states().next(), Some(twinlog_client::CreditState::Applied));
+}
+
 async fn check_transfer_fixture(format_version: u32) {
     if env::var_os(FIXTURE_WRITER_VARIABLE).is_some() {
         write_fixture(reserve_fixture(format_version).await).await;
@@ -272,6 +288,9 @@ async fn check_transfer_fixture(format_version: u32) {
     verify_balances(&client, ROUND_COUNT).await;
     let access_lists = fixture.cluster.require_success(Release::Current, "cluster access list").await;
     assert!(["points", "credit", "loyalty/"].iter().all(|word| access_lists.contains(word)), "{access_lists}");
+    if format_version == 6 {
+        declare_ledger_of_old_accounts(&fixture, &client).await;
+    }
     fixture.cluster.assert_no_decoding_failure();
 
     let restored_cluster = TestCluster::start(2, GROUP_COUNT).await;
