@@ -116,6 +116,13 @@ impl TailHost {
 
     /// Handles the `request` of a replica in the process `sender`.
     pub fn handle_request(&mut self, io: &mut TailIo, sender: ProcessId, group_id: GroupId, request: TailRequest) {
+        // The holder answers a peer only once it suspects the leader, whose next heartbeat can be a second away (T3).
+        if matches!(request.body, TailRequestBody::Seal { .. })
+            && let Some(tail) = self.get_holder().get_tail(TailKey { group_id, tail_id: request.tail_id })
+            && let Some(leader) = tail.leader
+        {
+            io.peers.expect_frame(io.now, leader.replica_id);
+        }
         // The disk of an inactive process may be a copy, so it answers no seal.
         if io.witness.get_rollback_guard().get_inactive_reason().is_none() {
             let io = io.borrow_for_holder();

@@ -215,6 +215,26 @@ fn slow_peer_takes_over_within_a_second() -> TestResult {
     Ok(())
 }
 
+/// Heartbeats are a second apart here, and every leader is in one rack.
+#[test]
+fn slow_node_of_a_large_leader_rack_hands_over_and_takes_over_within_a_second() -> TestResult {
+    let config = SimulationConfig { request_rate: 12_000.0, library_share: 1.0, ..SimulationConfig::new(0, 160, 320) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND)?;
+    let [slow_node_id, node_id] = simulation.find_pair(0).unwrap();
+    simulation.start_fault(Fault::SlowDisk { node_id: slow_node_id, delay: DELAY });
+    simulation.run_until("the peer bypasses the slow node", 3 * SECOND, |simulation| {
+        Ok(is_solo(simulation, node_id) && simulation.get_replica(node_id, 0).is_some_and(Replica::is_bypassing_peer))
+    })?;
+    simulation.run_for(SECOND / 4)?;
+    simulation.set_request_rate(0.0);
+    assert_eq!(append_on_node(&mut simulation, node_id)?, Ok(1));
+    simulation.start_fault(Fault::PowerLoss { node_id });
+    simulation.run_until("the slow node commits", SECOND * 3 / 4, |simulation| {
+        Ok(append_on_node(simulation, slow_node_id)?.is_ok())
+    })
+}
+
 #[test]
 fn one_rack_takes_over_every_group_in_a_cut_and_after_the_loss_of_the_other() -> TestResult {
     for (rack, is_lost) in [(0, false), (1, false), (0, true), (1, true)] {
