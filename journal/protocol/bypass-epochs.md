@@ -1,7 +1,7 @@
 # A slow machine leaves the commit path
 
-A is the leader, B its slow peer, and H the holder. **State: the rules B1 to B5 are in `twinlog-consensus` (`replica/bypass.rs`) and are model-checked. No node starts such an epoch yet.**
-[What the shard still needs](#the-shards-part) is the plan for that, and the rules move to `docs/internals/protocol.md` with it.
+A is the leader, B its slow peer, and H the holder. The rules B1 to B5 are in [protocol.md](../../docs/internals/protocol.md#bypass-epochs), and the detection is in
+[architecture.md](../../docs/internals/architecture.md#slow-nodes). This entry has the reasons.
 
 ## Problem
 
@@ -29,15 +29,9 @@ A prototype measured the first three on one host, with a disk that was 30 ms slo
 ## Rules
 
 A *bypass epoch* is a tail epoch whose first entry also names B. That is a new variant of the entry, for format version 7. The register and the holder's disk do not change.
-T1 to T11 apply, with these differences.
 
-| Rule | Content | Why |
-|---|---|---|
-| B1 Start | A flushes the first entry and so does H, then B gets and flushes it, and only then A fences. The tail adopts no earlier one. A change of holder and a renewed fence start another bypass epoch. | B knows every such epoch that the register can name, without a flag in the register. The tail's base is in B's log, so no backfill is needed, and a renewed fence trims the tail. If B had the entry first, it could wait for a tail that does not exist, or refuse its vote to an A that has lost the entry. |
-| B2 Commit | B's echo of a read round that started after the append replaces T2's probe, and whichever comes first counts. B echoes before its flush. The tail has no gate (T9). A read needs H's echo, and either B's or a read of the record. | Promise 4 accepts the peer or the witness. The probe covers a starved B, and the echo a distant witness. Declines and repeats need R8, so reads must not need the witness either. |
-| B3 Two copies | After the fence, the entries that B has flushed count as two copies. | R7 withholds that because the register elects A on any old disk. Here it does so only after A has appended the tail (T5). |
-| B4 Takeover | B takes over from a complete tail without consent, if its log ends in that epoch. H writes its record first, but does not wait for half a period. A verified B also accepts a released tail. When B fails, A fences an ordinary epoch. | A verified B would have flushed any paired epoch after the release, so A may fail during the rejoin too. |
-| B5 Restored store | If the register is from before the epoch in which a verified B's log ends, B seals and appends that epoch's tail before its election. | A probe would show a restored store, but an echo does not, and a pair loses nothing there. |
+B1 orders the flushes of the first entry so that B knows every such epoch that the register can name, without a flag in the register. If B had the entry first,
+it could wait for a tail that does not exist, or refuse its vote to an A that has lost the entry. Declines and repeats need R8, so B2 must free reads from the witness too.
 
 Entering costs one flush of H, B's backlog and flush, and the fence, during which nothing commits. That is about the latency that each write has before.
 
@@ -57,20 +51,46 @@ The rows for clones and for the forced recovery come from reading the code. T9's
 
 **The trade of availability:** if A and H fail together, the group waits for one of them. A pair would continue on B. They are in different racks.
 
+If H fails during an outage of the witness, writes also wait for one of the two, because only H can release the tail and only a fence can replace it.
+Pairing at the start of each outage would avoid that, but `min_copies = 2` would then be refused until the witness returns (R7), and the p99 would be B's again.
+
 ## The shard's part
 
-| Condition | Plan |
+### Detection
+
+| Option | Verdict |
 |---|---|
-| Detection | Each leader's node compares a peer's acknowledgement time with the median of its other peers and holders, and enters at twice that plus 5 ms for 200 ms. That covers disks, CPUs and links. General overload raises the median too. It enters only if a holder in B's rack is fast and either the echo or the probe is. |
-| Leaderships | Peers report their verdict to the slow node. With a majority of its peers it lowers its `LeaderRank`, and R15 hands its groups over. R15 needs a pair, so the handover precedes the bypass. |
-| Share | A node bypasses at most a quarter of its peers, and none while its own peers call it slow. The controller publishes the slow nodes, and no further node enters above 2% of a rack. |
-| No flapping | Pair again after 2 fast seconds, doubled at each entry within ten minutes. B's flushes go on, so A keeps measuring. |
-| Lag | Beyond a bound on B's lag, or once the tail is not retained, admission slows down to B's pace. A renews the fence when the tail is large. |
-| `min_copies = 2` | `expects_two_copies` holds while `is_bypassing_peer`. The reply waits for `two_copy_index`. |
-| No witness | `check_record_progress` and the proof of a read skip the record while the echoes arrive (`is_read_echoed`). A holder must stay eligible in a witness outage. |
-| Retention | A sweep's probe waits for B's flush of the commit index at its start. The sweeps must be paced: restarting each at once raised the CPU time of the prototype by 15%. |
-| Failure of B | `fence_failed_peer` also runs in a bypass epoch. `RecordPurpose::BypassTakeover` gets no delay. |
-| Moves | The controller treats `bypassed` as a state of its own, and moves replicas after ten minutes. |
+| The node times its own flushes (the prototype) | Misses CPUs and links. |
+| Each leader times the acknowledgements of its followers (the first plan) | With all leaders in one rack, nobody times a leading node, nor a node that has handed over, nor an idle holder. Two replicas can also disagree on who is slow, and pass a group back and forth. |
+| **Each frame samples a round trip and reports a flush. Peers vote, and the node announces the result.** | Chosen. It works in every role and needs no further frame. The echo subtracts the time for which it was held, as RTCP does. |
+
+- **The longest sample of each 100 ms counts, not a mean.** On 150 shared machines, a node with 20 to 25% of steal had a mean replication time of 6.9 ms against 3.0, which "twice the median plus 5 ms" misses.
+  Its stalls decide the p99 all the same. Four slow slots of eight keep a single stall from counting.
+- **Peers are compared within one slot,** so a stall of the observer or of the rack link cancels out. The price: a link with under about two frames per second gives no verdict.
+- **Round trips and flushes are compared separately.** An idle node has no flush, and would make every busy one look slow. The leader also needs to know whether the echo is fast.
+- **The first flush time was the real time on the WAL's thread.** The simulation never saw a slow disk, and would not have been repeatable. It is now the shard's own clock, which includes both wake-ups.
+- **The share is a fifth.** The plan had 2% of a rack, enforced by the controller. In a run on 150 machines, 8% had over 10% of steal at any time, and 13% had over 5%. Each node limits its own votes, so no controller is needed.
+- **A new link has no samples for 1.5 s,** and a busy one has one in 10 ms. Samples on every frame added 19 bytes to each round trip, and the first seconds after a cut only measure the backlog.
+
+### Decisions in a bypass
+
+| Subject | Choice | Why |
+|---|---|---|
+| Credits and seals | Wait for B's flush, although the tail would allow them earlier. | A credit that relies on a tail makes every payee's node sweep all groups. Even paced, the first three sweeps are 3.6 million probes at 600 nodes, and trims then lag by 400 s. Some machine is always slow, so that would be permanent. A credit is thus as late as without a bypass. |
+| Sweeps of other outages | A probe waits for B's echo, and for its flush of the commit index at the probe's arrival. | Under load B always lacks the last entries. |
+| Probes of the witness | Only while B's round trips are slow, or B is suspected. | A slow disk then costs the witness nothing. |
+| The start | Only from a recorded pair, after a read of the node's record has taken under 100 ms. | The group serves nothing during the fence. A measured round trip of registers can be from the last storm. |
+| A silent B | Is fenced with the timeouts of an idle group. | A starved node is often silent for 100 ms, and each new epoch stalls the group. |
+| A rack cut | The claim decides, and a bypassing leader does not count as solo for the preferred rack. | Either side can take the group. Otherwise one slow node would decide the rack, and split the leaders. |
+| The status | `PAIRED`, with the flag `bypasses_peer`. | With a state of its own, every drain, rolling upgrade and readiness check would wait for the slowest machine. The shard had that bug itself: a bypassing leader approved no removal, so a drain never ended. |
+| The takeover | H pings A when B asks for the tail. | H answers only once it suspects A, whose heartbeats are 1 s apart in a large cluster. With 160 nodes, B did not commit within 750 ms before, and does now. |
+| A leaving node | Its speed does not count in the choice of the leader. | A move needs the staying replica to lead, also if that is slow. |
+
+Not built: a group whose two replicas are both slow stays paired. A slow holder in the survivor's own rack is not detected during a rack cut, because only the other rack votes.
+
+## Measurements
+
+MEASUREMENTS
 
 ## Where features meet
 
@@ -78,14 +98,14 @@ The rows for clones and for the forced recovery come from reading the code. T9's
 |---|---|---|
 | A failover | B takes over after A's failure at any step, also during the start, a renewal and the rejoin. In a rack cut either side can win the CAS: A with an ordinary tail, or B from H. | `bypass-start`, `-rejoin` and `-renewal` from every state, `bypass-cut`, `-takeover` |
 | One copy with a tail | An ordinary epoch follows when B fails, and B then needs consent. | `peer_that_has_left_needs_consent` |
-| A move or rebuild | A learner replaces B as after any tail epoch, through a fence without a holder. | Walks |
+| A move or rebuild | A learner replaces B as after any tail epoch, through a fence without a holder. | Walks, `replicas_of_a_bypassed_node_…` |
 | A forced recovery and its repair | It appends the tail as before. Credits rely on a retained tail in the other rack. | Walks |
-| Backup and restore | Seals and reads of entries accept a tail. No gate delays a seal. | With the shard |
-| Retention | Needs the sweeps above. | With the shard |
+| Backup and restore | Seals and reads of entries follow B's flushes. A restore accepts a bypass, and waits for two copies. | `credits_seals_the_backup_…`, a quarter of the random seeds |
+| Retention | A bypass needs no repair cursor, and passes the sweeps of other outages. | The same test |
 | A full disk | A full H seals the tail, and A takes another or pairs. A full B is fenced as today. | `bypass-outage`, walks |
 | Access lists | No new call. | |
 | A wrong clock | No rule has a clock. Detection uses one node's monotonic clock. | |
-| The rolling upgrade | 0.6.0 cannot decode the entry, so the shard may call `bypass_peer` only at format version 7. | The golden bytes |
+| The rolling upgrade | 0.6.0 cannot decode the entry, so no sample is sent and no epoch starts before format version 7. | The golden bytes, `no_node_is_bypassed_before_version_7_…` |
 
 ## What the checks found
 
