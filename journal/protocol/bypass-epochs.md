@@ -49,7 +49,7 @@ Entering costs one flush of H, B's backlog and flush, and the fence, during whic
 
 The rows for clones and for the forced recovery come from reading the code. T9's half period is dropped because it is 1.5 s on etcd at 600 nodes, and guards a window that the pair has too.
 
-**The trade of availability:** if A and H fail together, the group waits for one of them. A pair would continue on B. They are in different racks.
+**The trade of availability:** if A and H fail together, the group waits for H, or for an A that has not crashed: only H tells a restarted A from a restored one (T5). A pair would continue on B. They are in different racks.
 
 If H fails during an outage of the witness, writes also wait for one of the two, because only H can release the tail and only a fence can replace it.
 Pairing at the start of each outage would avoid that, but `min_copies = 2` would then be refused until the witness returns (R7), and the p99 would be B's again.
