@@ -70,6 +70,8 @@ Pairing at the start of each outage would avoid that, but `min_copies = 2` would
 - **Round trips and flushes are compared separately.** An idle node has no flush, and would make every busy one look slow. The leader also needs to know whether the echo is fast.
 - **The first flush time was the real time on the WAL's thread.** The simulation never saw a slow disk, and would not have been repeatable. It is now the shard's own clock, which includes both wake-ups.
 - **The share is a fifth.** The plan had 2% of a rack, enforced by the controller. In a run on 150 machines, 8% had over 10% of steal at any time, and 13% had over 5%. Each node limits its own votes, so no controller is needed.
+- **Two slow slots once sufficed to keep a node slow.** In one seed, the ordinary outliers of a disk then kept a healthy node bypassed for 30 s, because a longer episode also has a longer exit delay.
+  That delay is now the only hysteresis.
 - **A new link has no samples for 1.5 s,** and a busy one has one in 10 ms. Samples on every frame added 19 bytes to each round trip, and the first seconds after a cut only measure the backlog.
 
 ### Decisions in a bypass

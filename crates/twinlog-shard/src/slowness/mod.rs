@@ -26,10 +26,9 @@ const SLOT_DURATION: Duration = Duration::from_millis(100);
 /// A sample is slow above this multiple of the median, plus [`SLOW_MARGIN_US`].
 const SLOW_FACTOR: u32 = 2;
 const SLOW_MARGIN_US: u32 = 5000;
-/// A peer is found slow with this many slow slots among its latest eight. A single stall fills only one.
-const ENTRY_SLOT_COUNT: usize = 4;
-/// The same for a peer that is slow already.
-const STAY_SLOT_COUNT: usize = 2;
+/// A peer is found slow with this many slow slots among its latest eight. A single stall fills only one. A lower count for a
+/// peer that is slow already would let the ordinary outliers of a noisy disk prolong its episode without end.
+const MIN_SLOW_SLOT_COUNT: usize = 4;
 /// A node finds at most one of this many peers slow, rounded up. On shared hosts, a tenth of the machines are slow at any time.
 const PEERS_PER_VERDICT: usize = 5;
 /// One verdict can come from a fault of the link or of the observer.
@@ -164,14 +163,14 @@ impl SlownessMonitor {
         let mut suspects = Vec::new();
         for peer in self.peers.values_mut() {
             peer.has_slow_round_trip = peer.samples.round_trips.count_slow_slots() > 0;
-            peer.own_verdict = (peer.samples.round_trips.count_judged_slots() >= ENTRY_SLOT_COUNT).then_some(false);
+            peer.own_verdict = (peer.samples.round_trips.count_judged_slots() >= MIN_SLOW_SLOT_COUNT).then_some(false);
             // A slow peer keeps its share until its episode has ended.
-            if peer.is_in_other_rack && (peer.is_slow || peer.count_slow_slots() >= ENTRY_SLOT_COUNT) {
+            if peer.is_in_other_rack && (peer.is_slow || peer.count_slow_slots() >= MIN_SLOW_SLOT_COUNT) {
                 suspects.push(peer);
             }
         }
         suspects.sort_by_key(|peer| Reverse((peer.is_slow, peer.count_slow_slots())));
-        for peer in suspects.into_iter().take(max_count).filter(|peer| peer.count_slow_slots() >= STAY_SLOT_COUNT) {
+        for peer in suspects.into_iter().take(max_count).filter(|peer| peer.count_slow_slots() >= MIN_SLOW_SLOT_COUNT) {
             peer.own_verdict = Some(true);
         }
     }
