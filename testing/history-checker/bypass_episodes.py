@@ -43,14 +43,18 @@ class BypassEpisodes:
         pause_s = self.random.choice([0.02, 0.04])
         while not stop_event.wait(pause_s / 3):
             with self.lock:
-                if name not in self.held_names:
-                    self.processes[name].send_signal(signal.SIGSTOP)
+                if name not in self.held_names and (process := self.processes.get(name)):
+                    process.send_signal(signal.SIGSTOP)
                     time.sleep(pause_s * self.random.uniform(0.5, 1.5))
-                    self.processes[name].send_signal(signal.SIGCONT)
+                    process.send_signal(signal.SIGCONT)
 
     @contextlib.contextmanager
     def slow_down_node(self, node):
-        variant, delay_ms = self.random.choice(["disk", "disk", "link", "cpu"]), self.random.choice([40, 80, 200])
+        # The signals of "cpu" would end the pause in which another episode copies a directory.
+        variant, delay_ms = (
+            self.random.choice(["disk", "disk", "link"] + ["cpu"] * ("SLOW" not in os.environ)),
+            self.random.choice([40, 80, 200]),
+        )
         others = [other for other in self.node_ids if other != node]
         rules = {
             "disk": [(f"node-{node}", "disk", {"flush_delay_ms": delay_ms})],

@@ -78,6 +78,7 @@ COPY_AGE_S = {"cas": 4, "etcd": 6, "minio": 12}[
     STORE
 ]  # Over two record periods, so that a copy is outside the documented windows.
 HAS_POWER_CUTS = "POWER_CUTS" in os.environ  # Puts each data directory on an ext4 image. Run under `unshare -m`.
+HAS_SLOW_NODE = "SLOW" in os.environ  # Starts each episode during a bypass.
 DISK_MB = int(os.environ.get("DISK_MB", 0))  # Puts each data directory on a tmpfs. Run under `unshare -m`.
 SEGMENT_PATTERN = re.compile(
     rb"[aeikp]/\d{3}"
@@ -996,6 +997,9 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
         for node in nodes:
             self.start_named(f"node-{node}")
             self.held_names.discard(f"node-{node}")
+        for event in self.events:
+            if event["kind"] in ("kill", "reboot") and set(event.get("nodes", ())) & set(nodes):
+                event.setdefault("restarted", time.monotonic())
         self.log_event("start", nodes=nodes)
 
     def run_sweep(self, rack=None):
@@ -1660,7 +1664,12 @@ def run_history():
                     episode = RANDOM.choice(EPISODES)
                     first_event_index = len(cluster.events)
                     cluster.log_event("episode", name=episode)
-                    getattr(cluster, "run_" + episode)()
+                    with (
+                        cluster.slow_down_node(RANDOM.choice(cluster.node_ids))
+                        if HAS_SLOW_NODE
+                        else contextlib.nullcontext()
+                    ):
+                        getattr(cluster, "run_" + episode)()
                     cluster.stop_commands()
                     cluster.require_settled()
                     cluster.repair_channels(episode, first_event_index)
