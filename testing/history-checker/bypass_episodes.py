@@ -115,7 +115,7 @@ class BypassEpisodes:
                     thread.start()
                     stack.callback(thread.join)
                 elif action == "return":
-                    self.stop_nodes([leader, holder], self.random.random() < 0.5)
+                    self.stop_nodes([leader, holder])
                     time.sleep(1)
                     self.start_nodes(nodes)
                     stack.callback(self.start_nodes, [holder if target == "leader" else leader])
