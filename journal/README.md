@@ -119,6 +119,8 @@ One file for each design decision, with the options that were tried and their fi
 ## Witness
 
 - [Batched reads of node records](witness/batched-reads.md)
+- [Relays that cost no round trip, and no window of loss](witness/parallel-relay-reads.md)
+- [A large cluster multiplied its own storm](witness/storm-amplification.md)
 - [Batches and a WAL in the CAS service](witness/cas-service-throughput.md)
 - [The CAS service: transport, failover and empty disks](witness/cas-service.md)
 - [Which versions of etcd twinlog accepts](witness/etcd-versions.md)
