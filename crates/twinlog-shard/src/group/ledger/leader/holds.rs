@@ -12,8 +12,8 @@ use crate::group::admission::WriteClass;
 
 /// An entry is admitted before its size is known, so it must be small beside the space that a full disk has left.
 const MAX_TIMER_COUNT_ON_FULL_DISK: u64 = 16;
-/// The CPU time of one timer, from its lookup to its commit.
-const TIMER_TIME: Duration = Duration::from_micros(8);
+/// The CPU time of one timer, from its lookup to its commit, on both replicas.
+const TIMER_TIME: Duration = Duration::from_micros(16);
 
 /// The search for open holds at accepted offsets.
 pub(in crate::group::ledger) struct WriteOffScan {
