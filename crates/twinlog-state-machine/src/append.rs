@@ -288,7 +288,9 @@ impl<'a> Append<'a> {
         let command = self.encode_records(encoder, header, first_offset, &updates, transaction.get_encoded_records());
         let mut reply = api::AppendReply { first_offset, balances, ..Default::default() };
         transfer_outcome.fill_reply(&mut reply);
-        (command, Ok((reply, transaction.get_counts())))
+        let counts = transaction.get_counts();
+        transaction.release_buffers(encoder);
+        (command, Ok((reply, counts)))
     }
 
     fn encode_refusal<T>(

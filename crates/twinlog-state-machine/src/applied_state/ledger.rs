@@ -30,8 +30,8 @@ pub struct OutboxCredit {
     pub destination_group: u32,
     pub generation: u64,
     pub term: u64,
-    /// The encoding of a [`CreditRef`].
-    pub(crate) body: SmallVec<[u8; 32]>,
+    /// The encoding of a [`CreditRef`]. Two keys of 24 bytes and a UUID as the reference need no allocation.
+    pub(crate) body: SmallVec<[u8; 96]>,
 }
 
 impl OutboxCredit {

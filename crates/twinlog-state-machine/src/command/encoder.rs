@@ -16,6 +16,8 @@ pub struct CommandEncoder {
     /// Empty between commands.
     scratch: Vec<u8>,
     arena: ByteArena,
+    /// The empty buffers that the last transaction has left for the next.
+    pub(crate) transaction_buffers: [Vec<u8>; 2],
 }
 
 impl CommandEncoder {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
 use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
 use twinlog_proto::v1 as api;
 
@@ -160,9 +161,9 @@ impl CreditReceiver {
         &mut self,
         transaction: &mut Transaction<'_>,
         deliveries: impl Iterator<Item = &'a Delivery>,
-    ) -> Vec<Acknowledgement> {
+    ) -> SmallVec<[Acknowledgement; 2]> {
         let mut new_rejections = Vec::new();
-        let mut acknowledgements: Vec<_> =
+        let mut acknowledgements: SmallVec<[Acknowledgement; 2]> =
             deliveries.map(|delivery| self.apply_delivery(transaction, delivery, &mut new_rejections)).collect();
         for acknowledgement in &mut acknowledgements {
             acknowledgement.logical_time = transaction.header.get_logical_time();

@@ -18,7 +18,7 @@ impl RowKey {
 
 /// A set of keys to look up.
 #[derive(Clone, Debug, Default)]
-pub struct RowKeys(Vec<RowKey>);
+pub struct RowKeys(SmallVec<[RowKey; 2]>);
 
 impl RowKeys {
     pub fn insert(&mut self, key: RowKey) {
@@ -27,8 +27,8 @@ impl RowKeys {
         }
     }
 
-    pub fn retain(&mut self, is_retained: impl FnMut(&RowKey) -> bool) {
-        self.0.retain(is_retained);
+    pub fn retain(&mut self, mut is_retained: impl FnMut(&RowKey) -> bool) {
+        self.0.retain(|key| is_retained(key));
     }
 
     /// Returns the keys in ascending order.

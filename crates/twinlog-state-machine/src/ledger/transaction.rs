@@ -77,11 +77,24 @@ impl<'a> Transaction<'a> {
             closed_hold_offsets: SmallVec::new(),
             first_offset: state.get_next_offset(),
             next_offset: state.get_next_offset(),
-            encoded_records: Vec::with_capacity(256),
+            encoded_records: Vec::new(),
             counts: TransactionCounts::default(),
             bypasses_rules: false,
             scratch: Vec::new(),
         }
+    }
+
+    /// Lets a new transaction use the memory of the last one that `encoder` has encoded.
+    pub fn reuse_buffers(&mut self, encoder: &mut CommandEncoder) {
+        [self.encoded_records, self.scratch] = std::mem::take(&mut encoder.transaction_buffers);
+    }
+
+    /// Ends the transaction, and keeps its memory for [`Self::reuse_buffers`].
+    pub(crate) fn release_buffers(self, encoder: &mut CommandEncoder) {
+        encoder.transaction_buffers = [self.encoded_records, self.scratch].map(|mut buffer| {
+            buffer.clear();
+            buffer
+        });
     }
 
     /// Returns an empty transaction with `header` in place of this one.
@@ -106,7 +119,10 @@ impl<'a> Transaction<'a> {
     /// Returns the command with the transaction's records, unless there are none.
     pub fn into_command(self, encoder: &mut CommandEncoder) -> Option<Bytes> {
         let (header, records) = (self.header, self.get_encoded_records());
-        (records.1 > 0).then(|| encoder.encode_extended_append(header, self.first_offset, std::iter::empty(), records))
+        let command = (records.1 > 0)
+            .then(|| encoder.encode_extended_append(header, self.first_offset, std::iter::empty(), records));
+        self.release_buffers(encoder);
+        command
     }
 
     /// Returns the records and their number.

@@ -46,6 +46,7 @@ impl Group {
     ) -> (Bytes, Result<api::AppendReply, api::Error>) {
         let header = self.prepare_command_header(context);
         let mut transaction = Transaction::new(self.id.0, self.get_leader_state(), rows, header);
+        transaction.reuse_buffers(&mut context.encoder);
         transaction.set_generation(self.get_generation(context).0);
         transaction.set_hold_time(self.get_group_time(context).time_ms);
         let overdue_hold_id = transfer.find_overdue_hold(&transaction);

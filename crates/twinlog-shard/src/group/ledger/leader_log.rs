@@ -207,6 +207,7 @@ impl<'a> LeaderLog<'a> {
         let (group, context) = (&mut *self.group, &mut *self.context);
         let header = group.prepare_command_header(context);
         let mut transaction = Transaction::new(group.id.0, &group.leader_state.as_ref()?.state, rows, header);
+        transaction.reuse_buffers(&mut context.encoder);
         transaction.set_generation(group.get_generation(context).0);
         transaction.set_hold_time(group.get_group_time(context).time_ms);
         let result = fill_transaction(&mut transaction);
