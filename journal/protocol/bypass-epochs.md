@@ -86,6 +86,7 @@ Pairing at the start of each outage would avoid that, but `min_copies = 2` would
 | A rack cut | The claim decides, and a bypassing leader does not count as solo for the preferred rack. | Either side can take the group. Otherwise one slow node would decide the rack, and split the leaders. |
 | The status | `PAIRED`, with the flag `bypasses_peer`. | With a state of its own, every drain, rolling upgrade and readiness check would wait for the slowest machine. The shard had that bug itself: a bypassing leader approved no removal, so a drain never ended. |
 | The takeover | H pings A when B asks for the tail. | H answers only once it suspects A, whose heartbeats are 1 s apart in a large cluster. With 160 nodes, B did not commit within 750 ms before, and does now. |
+| A late H | Still protects the writes, and is replaced only if it has a successor in its rack. | 3 of 20 runs of the process tests got a reply without `tail_protected` after a shared disk had stalled. An acknowledgement that was 100 ms late had made H unusable, also for the reply that it released. |
 | A leaving node | Its speed does not count in the choice of the leader. | A move needs the staying replica to lead, also if that is slow. |
 
 Not built: a group whose two replicas are both slow stays paired. A slow holder in the survivor's own rack is not detected during a rack cut, because only the other rack votes.

@@ -36,7 +36,7 @@ impl Group {
         let has_intact_wal =
             |node_id| context.peers.get_report(node_id).is_some_and(|report| !report.extension.is_wal_corrupt);
         self.replica.get_holder().is_some_and(|holder| {
-            context.tails.get_candidates().is_usable(holder) && has_intact_wal(holder.replica_id.node_id)
+            context.tails.get_candidates().is_serving(holder) && has_intact_wal(holder.replica_id.node_id)
         })
     }
 

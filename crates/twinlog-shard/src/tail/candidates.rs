@@ -55,6 +55,8 @@ struct Candidate {
     node_id: NodeId,
     /// `None` while the node is disconnected, suspected, full or slow.
     link: Option<HolderLink>,
+    /// The process that `link` would have if its acknowledgement were not overdue.
+    serving_process: Option<ProcessId>,
     timed_append: Option<TimedAppend>,
     backoff: Backoff,
     excluded_until: MonotonicTime,
@@ -73,6 +75,7 @@ impl Candidate {
         Self {
             node_id,
             link: None,
+            serving_process: None,
             timed_append: None,
             backoff: FAILURE_BACKOFF,
             excluded_until: MonotonicTime(0),
@@ -95,11 +98,13 @@ impl Candidate {
         durable_sequence: WriteSequence,
         timeout: Duration,
     ) -> Option<HolderLink> {
-        let link = peers.get_healthy_link(self.node_id)?;
+        let link = peers.get_healthy_link(self.node_id);
+        self.serving_process = link.map(|link| link.remote).filter(|process| !peers.is_disk_full(process.replica_id));
+        let link = link?;
         self.timed_append.take_if(|append| append.link_id != link.id);
         let flushed_append = self.timed_append.as_mut().filter(|append| append.sequence <= durable_sequence);
         let is_slow = flushed_append.is_some_and(|append| now >= *append.deadline.get_or_insert(now + timeout));
-        let is_usable = !is_slow && !peers.is_disk_full(link.remote.replica_id);
+        let is_usable = !is_slow && self.serving_process.is_some();
         is_usable.then_some(HolderLink {
             link_id: link.id,
             process: link.remote,
@@ -182,6 +187,11 @@ impl HolderCandidates {
         self.candidates.iter().filter_map(|candidate| candidate.link).any(|link| link.process == holder)
     }
 
+    /// Returns whether `holder` is connected and has space, even if it acknowledges late.
+    pub fn is_serving(&self, holder: ProcessId) -> bool {
+        self.candidates.iter().any(|candidate| candidate.serving_process == Some(holder))
+    }
+
     /// Returns whether the leaders must move their tails away from `holder`, which still serves them.
     pub fn is_leaving(&self, holder: ProcessId) -> bool {
         self.candidates
@@ -217,8 +227,10 @@ impl HolderCandidates {
             + witness_round_trip * ROUND_TRIPS_PER_TIMEOUT;
         let mut remote_holders = SmallVec::<[ProcessId; 3]>::new();
         for candidate in self.candidates.iter_mut().filter(|candidate| self.needs_other_rack || !candidate.is_remote) {
+            let previous_process = candidate.serving_process;
             let link = candidate.find_link(now, peers, durable_sequence, timeout);
             self.has_changed |= mem::replace(&mut candidate.link, link) != link;
+            self.has_changed |= candidate.serving_process != previous_process;
             candidate.is_slow = slowness.is_peer_slow(candidate.node_id);
             // Credits wait while a remote node is excluded, so only a failure on its current connection counts.
             if link.is_some_and(|link| candidate.last_link_id.replace(link.link_id) != Some(link.link_id))

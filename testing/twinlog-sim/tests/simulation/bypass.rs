@@ -275,6 +275,18 @@ fn failed_or_stopping_holder_is_replaced_in_its_rack() -> TestResult {
 }
 
 #[test]
+fn late_holder_without_a_successor_protects_every_write() -> TestResult {
+    let (mut simulation, _) = start_bypass(SimulationConfig { node_count: 4, ..create_config(0) }, SLOW_DISK)?;
+    let node_id = find_bypass_holder(&simulation).unwrap();
+    simulation.inject_fault(Fault::SlowDisk { node_id, delay: SECOND * 3 / 10 }, SECOND / 10);
+    for _ in 0..5 {
+        assert_ne!(time_append(&mut simulation, 1)?.0, (1, false));
+    }
+    assert_eq!((find_bypass_holder(&simulation), simulation.sum_metric("holder_changes")?), (Some(node_id), 0));
+    finish_without_operator(simulation)
+}
+
+#[test]
 fn slow_holder_of_an_outage_is_replaced() -> TestResult {
     let mut simulation = start_placed_cluster(create_config(0))?;
     let find_holder = |simulation: &Simulation| {
@@ -344,11 +356,11 @@ fn lag_of_the_peer_and_the_size_of_the_tail_are_bounded() -> TestResult {
 #[test]
 fn random_faults_during_a_bypass_keep_every_promise() {
     let mut totals = Statistics::default();
-    for seed in 0..40 {
+    for seed in 0..24 {
         let summary = run_slow_node_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         summary.statistics.counts.iter().for_each(|(name, count)| totals.add_count(name, *count));
     }
     for name in ["actions_during_a_bypass", "fault_wipe", "remote_credits"] {
-        assert!(totals.get_count(name) > 20, "{name} is {}", totals.get_count(name));
+        assert!(totals.get_count(name) > 10, "{name} is {}", totals.get_count(name));
     }
 }

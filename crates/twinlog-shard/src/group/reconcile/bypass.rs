@@ -116,7 +116,7 @@ impl Group {
         if self.start_bypass_epoch(context, peer, is_useful && is_renewal_due, renew_fence) {
             context.counters.holder_changes += u64::from(self.replica.get_holder() != Some(tail.holder));
         }
-        is_useful && (keeps_holder || self.find_bypass_holder(context, peer).is_some())
+        is_useful && (keeps_holder || self.find_bypass_holder(context).is_some())
     }
 
     /// Returns whether `peer` is slow, and nothing needs the pair.
@@ -154,7 +154,7 @@ impl Group {
             && now >= self.reconcile.bypass_timers.retry_at
             && context.peers.is_healthy(peer)
             && self.is_nearly_caught_up(context, peer);
-        let Some(holder) = is_ready.then(|| self.find_bypass_holder(context, peer)).flatten() else { return false };
+        let Some(holder) = is_ready.then(|| self.find_bypass_holder(context)).flatten() else { return false };
         let (round, requested_at) = check.unwrap_or((context.witness.get_waits().get_next_round(), now));
         if !context.witness.get_waits_mut().require_round(self.id, round) {
             self.reconcile.bypass_timers.witness_check = Some((round, requested_at));
@@ -195,8 +195,9 @@ impl Group {
         now < deadline
     }
 
-    /// Returns a fast node in the rack of `peer`, so that both racks still get each write.
-    fn find_bypass_holder(&self, context: &ShardContext, peer: ReplicaId) -> Option<ProcessId> {
+    /// Returns a fast node in the peer's rack, so that both racks still get each write.
+    pub(in crate::group) fn find_bypass_holder(&self, context: &ShardContext) -> Option<ProcessId> {
+        let peer = self.replica.get_peer()?;
         let mut holders = context.tails.get_candidates().get_remote_holders().iter().copied();
         holders.find(|holder| holder.replica_id.node_id != peer.node_id && is_fit_holder(context, *holder))
     }
@@ -213,7 +214,7 @@ impl Group {
 
     /// Continues the bypass with another holder. Without one it starts an ordinary solo epoch, after whose fence the group pairs (T7).
     pub(in crate::group) fn replace_bypass_holder(&mut self, context: &mut ShardContext) {
-        match self.replica.get_peer().and_then(|peer| self.find_bypass_holder(context, peer)) {
+        match self.find_bypass_holder(context) {
             Some(holder) => self.step_with_holder(context, holder, Replica::replace_holder),
             None => {
                 self.status_observer.set_fence_cause("the holder of a bypass has failed");

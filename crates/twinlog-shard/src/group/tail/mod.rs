@@ -189,10 +189,17 @@ impl Group {
         true
     }
 
-    /// Returns whether a tail epoch can commit nothing until the leader has replaced its holder.
+    /// Returns whether a tail epoch can commit nothing until the leader has replaced its holder. A bypass waits for a late
+    /// holder that has no successor, as a pair would, because its writes would otherwise have one rack.
     pub(super) fn has_holder_failed(&self, context: &ShardContext) -> bool {
-        let progress = self.replica.get_holder_progress();
-        progress.is_some_and(|tail| tail.is_rejected || !context.tails.get_candidates().is_usable(tail.holder))
+        let Some(HolderProgress { holder, is_rejected, .. }) = self.replica.get_holder_progress() else { return false };
+        let candidates = context.tails.get_candidates();
+        let awaits_holder = || {
+            self.replica.is_bypassing_peer()
+                && candidates.is_serving(holder)
+                && self.find_bypass_holder(context).is_none()
+        };
+        is_rejected || !(candidates.is_usable(holder) || awaits_holder())
     }
 
     /// Returns whether `holder` stops or drains, or is slow while a fast node of its rack can get the tail.
