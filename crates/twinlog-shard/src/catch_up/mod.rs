@@ -35,6 +35,10 @@ use crate::peers::PeerTable;
 const MAX_ENTRY_READ_COUNT: usize = 16;
 /// A saturated loop, whose iterations take this long, still gets the whole rate of entries.
 const MAX_ENTRY_BURST: Duration = Duration::from_millis(20);
+/// A node sends its backlog of entries no faster than it must to end within this time, unless credits wait for it. Faster entries only
+/// prolong the flushes of both nodes, which commits wait for.
+const ENTRY_BACKLOG_DURATION: Duration = Duration::from_millis(400);
+const MIN_ENTRY_BYTES_PER_SECOND: f64 = 3e6;
 /// A bulk message up to this size is a request or a short answer, which need not wait for the budget.
 const MAX_UNPACED_MESSAGE_BYTES: usize = 128;
 /// A probe is repeated after this time, because the sends wait for an echo.
@@ -103,6 +107,9 @@ pub(crate) struct CatchUpScheduler {
     /// Alternates, so that neither entries nor bulk frames take the whole budget.
     prefers_entries: bool,
     entry_budget: ByteBudget,
+    max_entry_bytes_per_second: f64,
+    /// The backlogs that were queued since the scheduler was last idle.
+    entry_backlog_bytes: u64,
     rack_link: RackLinkPacer,
     transfers: RunningTransfers,
     entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
@@ -116,6 +123,8 @@ impl CatchUpScheduler {
             last_node_ids: Default::default(),
             prefers_entries: false,
             entry_budget: ByteBudget::new(config.catch_up_bytes_per_second as f64, MAX_ENTRY_BURST),
+            max_entry_bytes_per_second: config.catch_up_bytes_per_second as f64,
+            entry_backlog_bytes: 0,
             rack_link: RackLinkPacer::default(),
             transfers: RunningTransfers::default(),
             entry_reads: BTreeMap::new(),
@@ -123,7 +132,21 @@ impl CatchUpScheduler {
         }
     }
 
-    pub fn enqueue_entries(&mut self, route: Route, group_id: GroupId, follower: ReplicaId, priority: Priority) {
+    pub fn enqueue_entries(
+        &mut self,
+        now: MonotonicTime,
+        route: Route,
+        group_id: GroupId,
+        follower: ReplicaId,
+        priority: Priority,
+    ) {
+        if !priority.is_started {
+            let earlier_bytes = if self.peers.is_empty() { 0 } else { self.entry_backlog_bytes };
+            let backlog_bytes = if priority.has_waiting_credits { u64::MAX } else { priority.backlog_bytes };
+            self.entry_backlog_bytes = earlier_bytes.saturating_add(backlog_bytes);
+            let rate = self.entry_backlog_bytes as f64 / ENTRY_BACKLOG_DURATION.as_secs_f64();
+            self.entry_budget.set_rate(now, rate.max(MIN_ENTRY_BYTES_PER_SECOND).min(self.max_entry_bytes_per_second));
+        }
         self.get_peer(route).get_tasks_mut(TaskKind::Entries).insert(Task {
             priority: Reverse(priority),
             group_id,

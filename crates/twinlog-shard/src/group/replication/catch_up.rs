@@ -51,7 +51,13 @@ impl Group {
     pub(super) fn queue_catch_up(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         if context.peers.is_healthy(follower) {
             let priority = self.get_catch_up_priority(context, follower);
-            context.catch_up.enqueue_entries(context.get_route(follower.node_id), self.id, follower, priority);
+            context.catch_up.enqueue_entries(
+                context.now.monotonic,
+                context.get_route(follower.node_id),
+                self.id,
+                follower,
+                priority,
+            );
             self.streams.set_phase(follower, Phase::Queued);
         }
     }
@@ -73,7 +79,13 @@ impl Group {
                 context.counters.catch_up_bytes += self.send_entries(context, follower, &mut entries) as u64;
                 self.mark_ready(context);
                 let priority = Priority { is_started: true, ..self.get_catch_up_priority(context, follower) };
-                context.catch_up.enqueue_entries(context.get_route(follower.node_id), self.id, follower, priority);
+                context.catch_up.enqueue_entries(
+                    context.now.monotonic,
+                    context.get_route(follower.node_id),
+                    self.id,
+                    follower,
+                    priority,
+                );
                 context.catch_up.record_entries(context.now.monotonic, &context.peers, follower.node_id, 0);
             }
             Err(error) => self.restart_after_failure(context, follower, &error),
