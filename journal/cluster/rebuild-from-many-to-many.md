@@ -21,6 +21,9 @@ So a group that is alone on its destination never moves again, and small cluster
 The cost is a second copy of the data: the wiped node is then nearly empty. `replace-node` refills the new node once all groups are paired. After a wipe that is left to `cluster rebalance`, as after the return of a dead node.
 The controller does not do it, because it cannot tell such a node from one that an operator keeps empty.
 
+In one run of 28 processes with 2 GB on the wiped node, the controller moved 11 of the 13 groups elsewhere, without a violation. They shared one overloaded disk, so the run has no usable time.
+`workloads/machines-rebuild.toml` is prepared for separate disks, and the target of 10 minutes is not measured.
+
 ## The return of an evacuated rack
 
 A returned node keeps its outdated replicas, and a leader uses one as its learner if the placement names that node. But the planner chose the emptiest node, so nearly every group was copied in full: 80 TB, or 18 hours at 10 Gbit/s,

@@ -66,7 +66,12 @@ On 600 saturated machines with 150,000 transfers/s, and the first version of the
 The barrier makes every group wait for the slowest machine. That run was not repeated with the final pacer.
 
 One shortened run of `transfers-node-shape`, with a development build on a busy machine, paired after 526 ms. Its credits had a p99 of 381 ms in the catch-up and of 52 ms when healthy. The target is 200, and 0.6.0 had 753 in another run.
-The final code passed 9 of 9 losses of the reproduction.
+The first version passed 9 of 9 losses of the reproduction.
+
+With the third pacer, on a quiet machine, three shortened runs had a credit p99 of 260 to 286 ms in the catch-up. The last link returned after 60 ms, all debits were held after 140, and all groups were paired after 280 to 310.
+The last step writes 62 MB to the WALs of 20 followers on one disk, and the commits of that time had a p99 of 37 to 54 ms. A pacer that starts at 2 MB/s gave 226 and 249 ms, and would overload a narrow link.
+
+On 600 separate machines, the barrier passed after 0.95 s, 90% of the nodes were paired after 1.3 s, and the last after 4.7 s. Credits had a p99 of 1.1 s. The last nodes shared a starved machine.
 
 ## What failed
 
@@ -77,6 +82,8 @@ The final code passed 9 of 9 losses of the reproduction.
 | A full follower held its steps for ever, because credits stay exposed while its rack is full. | The same | It holds nothing after one barrier. |
 | Progress was counted in entries, and one chunk took longer than the timeout. **4 of 160 accounts were overdrawn** in one of five runs on real processes. The cause is inferred, since that run kept no logs. | The reproduction, on a busy machine | A chunk in transit counts. |
 | That was not enough. Later runs had 10 and 4 overdrafts: the pacer had overloaded the link, all peers were suspected, and so no stream ran. | The same, with logs | A connected peer counts, and [the pacer](../protocol/catch-up-pacing.md#starved-machines) probes it. |
+| On a small disk, downloads run one at a time, and a held snapshot kept its turn. The barrier waited 60 s for the next. | About one random seed in 500 | A staged snapshot ends its turn. |
+| A new leader without the witness could not commit the debits that its snapshot needed, and counted as copying for 60 s. | The same | It counts as stuck. |
 | A late duplicate of a status looked like progress. | The test of a stuck group | A status repeats the number of its question, and only the first answer to it counts. |
 
 ## The model check

@@ -96,6 +96,29 @@ On machines that are starved and also behind a full link, the queue can still re
 
 A part of a tail waited for as long as it took at the initial rate, which was 2 s, and the pacer had forgotten its rate by then. It now follows the growing rate.
 
+## Results on real processes
+
+On 600 separate machines, with faster hosts than before, 90% of the nodes were paired after 0.30 s, and the last after 1.6 s with the CAS service and after 0.57 s with etcd. At 1,950 nodes that took 1.6 s.
+Several machines stalled for over 100 ms during the catch-up. Their peers suspected them again, and a second failure delays the rejoin. That probably explains the last nodes, and was not changed.
+
+These are shortened runs of `node-shape` on a quiet machine, whose 40 nodes share one disk. On one copy, p99 was 6.0 to 6.5 ms.
+
+| Entries per node | p99 in the catch-up (ms) | Paired after (ms) |
+|---|---|---|
+| 30 MB/s | 16.8, 22.0, 29.5 | 182 to 203 |
+| The same, with 10 ms between a node's rejoins | 14.6 | 347 |
+| 12 MB/s | 11.9 | 280 |
+| 6 MB/s | 9.3, 9.7 | 410 |
+| The same, with 10 ms between rejoins | 9.8 | 394 |
+| 3 MB/s | 8.4 | 696 |
+
+So the bytes decide, and a limit on concurrent rejoins was dropped. A node now sends its backlog in 400 ms, at 3 to 30 MB/s, and at the full rate if credits wait. That is about 4 MB/s here. The rule itself was timed only in the simulator,
+and is newer than the runs on separate machines.
+
+Two runs of `limited-link` had no second fence, and were paired after 10.1 and 10.2 s. The backlog alone took 83% of the link. p99 was 11.8 and 16.9 ms in the catch-up, against 3.5 and 4.4 when healthy, so the target of twice that is missed.
+Most seconds had 6 to 8 ms, like the cut itself, in which each write waits for the witness. The first second and one or two of the next three had 13 to 31 ms. The simulator has no such peaks, and all 267 groups took snapshots, so the shared disk is the suspect.
+The report now leaves the fault `bandwidth` out of its phases.
+
 ## Results in the simulator
 
 Single runs of `twinlog-sim benchmark`, of the first version.
@@ -106,7 +129,7 @@ Single runs of `twinlog-sim benchmark`, of the first version.
 | 60 nodes with the user's load per node, a cut of 12 s | Paired after 598 ms |
 | 40 nodes, 10,000/s, a cut of 30 s, a link of 160 Mbit/s | Paired after 6.4 s without a fence, with 96% of the link in use. p99 was 2.7 ms, against 1.8 when healthy. |
 
-Without the stagger, all rejoins reach the store together. At 600 nodes, the p99 of those 0.3 s is 50 to 66 ms. A limit on a node's concurrent rejoins should lower that, and was not built.
+Without the stagger, all rejoins reach the store together. At 600 nodes, the p99 of those 0.3 s is 50 to 66 ms.
 
 `workloads/limited-link.toml` is the last row for real processes. One run of a development build, on a machine with a load average of 27 to 54, paired after 13 s with 534 CAS, so without a second fence.
 The link carried 15 to 19.6 of its 20 MB/s in ten of those seconds. The report puts the catch-up into the phase `failover`, because the faults overlap. That phase had a p99 of 193 ms, against 5.8 when healthy,

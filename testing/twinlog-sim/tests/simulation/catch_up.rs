@@ -188,6 +188,15 @@ fn stuck_group_delays_the_others_for_a_bounded_time() -> TestResult {
     Ok(())
 }
 
+/// A held snapshot kept the next download of a small disk waiting, and a leader without the witness waited for its own commit.
+#[test]
+fn barrier_does_not_wait_for_a_copy_that_waits_for_the_barrier() -> TestResult {
+    for seed in [1149, 1929] {
+        twinlog_sim::run_transfer_seed(seed)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn cut_without_credits_needs_no_barrier_and_format_6_has_none() -> TestResult {
     for (transfer_share, format_version, has_barrier) in

@@ -203,6 +203,8 @@ impl Group {
             && !matches!(self.streams.get_phase(peer), Some(Phase::Held | Phase::SnapshotHeld(_)))
             && !self.streams.has_failed_transfer(peer)
             && !context.peers.is_disk_full(peer)
+            // Without the witness, this leader may commit nothing until it has paired.
+            && !self.awaits_inherited_debits(context, peer)
     }
 
     pub fn add_to_survey(&self, context: &mut ShardContext, exposure: Exposure, survey: &mut NodeSurvey) {

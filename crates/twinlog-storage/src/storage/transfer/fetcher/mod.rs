@@ -249,14 +249,17 @@ impl RangeFetcher {
     pub fn remove_download(&mut self, group_id: GroupId) -> Option<Download> {
         self.end_request(group_id);
         self.buffered_group_ids.remove(&group_id);
-        let download = self.downloads.remove(&group_id)?;
-        if download.is_exclusive {
-            self.exclusive_group_ids.retain(|exclusive_group_id| *exclusive_group_id != group_id);
-            if let Some(&next_group_id) = self.exclusive_group_ids.front() {
-                self.peers.entry(self.downloads[&next_group_id].peer).or_default().waiting.push_back(next_group_id);
-            }
+        self.end_exclusive_turn(group_id);
+        self.downloads.remove(&group_id)
+    }
+
+    /// Lets the next exclusive download request chunks, if the group's was one.
+    fn end_exclusive_turn(&mut self, group_id: GroupId) {
+        let Some(index) = self.exclusive_group_ids.iter().position(|id| *id == group_id) else { return };
+        self.exclusive_group_ids.remove(index);
+        if let Some(&next_group_id) = self.exclusive_group_ids.front() {
+            self.peers.entry(self.downloads[&next_group_id].peer).or_default().waiting.push_back(next_group_id);
         }
-        Some(download)
     }
 
     /// Frees the slot of the group's request, if it has one.
@@ -366,6 +369,8 @@ impl RangeFetcher {
         let Goal::Snapshot { offer, .. } = goal else { return Some(FetchOutcome::Staged) };
         let (summary, snapshot_context) = (offer.summary.clone(), offer.context.clone());
         context.events.push_back(Event::SnapshotStaged { group_id, peer: *peer, summary, context: snapshot_context });
+        // The owner may hold this snapshot until the other downloads are staged too.
+        self.end_exclusive_turn(group_id);
         None
     }
 
