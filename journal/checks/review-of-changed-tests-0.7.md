@@ -48,6 +48,8 @@ The rows are in the order of their importance. None was restored at f8c842d9. [A
 
 ## Promise 4
 
+[A later change](../witness/parallel-relay-reads.md#the-window) has closed the window that this section describes.
+
 The promise is: if neither replica can reach either the other replica or the witness, writes are refused or delayed, never acknowledged.
 A node that reaches only its relay now serves until its own call to the store has had no answer for 0.5 s.
 

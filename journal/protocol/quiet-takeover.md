@@ -84,6 +84,9 @@ and the simulator's witness is 2 ms nearer for each of about seven calls. We did
 | On a slow witness, leaders whose replies wait for it send nothing, and so noticed a cut 100 ms after the other rack, which won it. | Later ranks add half of that round trip, up to 200 ms. | A link that flaps every second cost over 400 register calls in 5 of 16 seeds before, and in none of 24 now. |
 | A loser ignored the notice of the expiry if another arrived with it, and then waited 0.8 s. | It counts. | |
 
+With these changes a release build stalled for 63 ms in the cut, 129 for a hung node and 146 for a hung rack, in one run on tmpfs. Five runs of a build with little optimization gave 133 to 148
+for a hung node, but 156 to 349 for a hung rack, although the median group was fenced after 116 to 126. Three of them shared a busy disk, and in two a survivor suspected a peer half a second later. That was not traced.
+
 ## Not built
 
 - A rack timeout below 50 ms. A pause of the rack link of 40 ms would then fence every group.

@@ -123,6 +123,8 @@ store, and faulty relays in a cut. Two thirds of the simulation's seeds have rel
 
 ## What remains
 
+[Later work](parallel-relay-reads.md) has done the first, second and fourth item, and has replaced the timeout after which a node left its relay.
+
 1. On the tunnelled network, 1.8 times the healthy latency needs many relays and two round trips. If the leader replied to the relay directly, after a follower
    has passed the batch on, a read would take 2.5, and would still need a message between two processes.
 2. etcd needs a run with relays on machines of their own. If record writes delay its reads, relays could merge those writes into one transaction per 50 ms.

@@ -60,6 +60,24 @@ That build spaced overlapping batches by 0.25 ms.
   and on average one and a half between the members, because etcd confirms one read index at a time.
 - **Record writes were the wrong suspect for the median.** They cost etcd's reads 0.3 ms at p50, but 13 at p99.
 
+### Full size (ddb3ed25)
+
+600 nodes at 150,000 payments/s, with 12 relays and default settings, on hosts with a round trip of about 1 ms and no steal. One run each, in ms.
+
+| Run | p50 healthy, on one copy | Ratio (target) | p99 on one copy | Mean wait for the witness |
+|---|---|---|---|---|
+| CAS service | 2.54, 5.46 | 2.15 (1.8), **missed** | 13.8, and 10.4 at the leader | 4.2 |
+| etcd with TLS | 2.81, 9.86 | 3.5 (2.5), **missed** | 48 | 8.6 |
+| 1,950 nodes at 20,000/s | 3.34, 6.19 | 1.85 (2.5) | | |
+
+What stands in the way:
+
+- **CAS service.** The wait must fall to 3.3. By calculation, about 2.3 of the 4.2 are the two round trips, 1.2 half of a relay's spacing, and the rest the confirmation and the node's pacing.
+  So the spacing is the lever. A budget of 5,000 suited the slower hosts. A spacing that follows the round trip, with about 16 batches in flight from all relays, would gain about 0.7 here. It was not built or measured.
+- **etcd.** The wait must fall to 5.6, and its 3.5 round trips take about 4. On one machine, without any network, the wait is already 3.8: half a spacing, 1.2 in etcd and the node's pacing.
+  There a disk instead of memory added 0.35, a tenth of the record writes saved 0.1, and `GOGC=800` for etcd saved 0.45, and 2 at p99. No setting closes that gap.
+  etcd's leader spends about 25 µs for each key that it reads. A relay could keep the values and read only the revision, if the nodes aligned their record writes so that it rarely changes.
+
 ## Where features meet
 
 | Feature | Effect |

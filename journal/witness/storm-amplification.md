@@ -31,6 +31,14 @@ The simulator shows only the first and the last. It has no connections, and its 
 `measure_store --nodes 975 --groups 40000 --probes` ran against three processes in network namespaces, each behind a token bucket of 18,000 packets per second.
 `--cluster-nodes 1` gives the former timers. The build had little optimization, and other jobs loaded the machine.
 
+| Timers, six storms each | Fences with a known outcome | Time (ms) | Further connections | TCP segments | Late heartbeats of the store |
+|---|---|---|---|---|---|
+| Former | 17 to 42% | 573 to 788, without the repeats | 1,729 and 1,904 | 180,000 and 189,000 | 8 and 10 |
+| New | 100% | 412 to 544 | 0 | 115,000 and 119,000 | 1 and 2 |
+
+The last three columns are for each of two runs of three storms. At 1,950 nodes on separate machines (ddb3ed25, on faster hosts than before), the cut stalled writes for 302 ms, and each
+group made one fence. At 600 nodes, p99 of the worst second was 83 ms with the CAS service and 190 with etcd. So the fences, which are one request per node already, were not merged further.
+
 In the simulator's cut on etcd with relays, the timeout of the record write cut the nodes' requests in the takeover from 645 to 437, and the stall from 618 to 558 ms.
 
 ## Where features meet
