@@ -82,7 +82,9 @@ STATUS_NAMES = {
 STATUS_BY_CODE = {code: status for status, codes in STATUS_NAMES.items() for code in codes.split()}
 INFINITY = float("inf")
 MAX_SALVAGE_ROW_COUNT = 250_000
-MAX_START_DELAY_S = 1  # From the start of a node's process until it measures time.
+MAX_START_DELAY_S = (
+    5  # From the start of a rebooted node until its groups have a leader, which can take two record periods.
+)
 LOG_DELAY_S = 0.25  # The longest time between an action of a node and its log line.
 LostRange = collections.namedtuple("LostRange", "start end may_have_unknown_keys")
 
@@ -994,11 +996,12 @@ class LogChecker:
         )
 
     def subtract_consumer_delay(self, attempt, end_offset):
-        """Returns the offset that precedes end_offset by the duration of attempt. A gap between records that has a reboot counts as 0."""
+        """Returns the offset that precedes end_offset by the duration of attempt. The last gap, and one that has a reboot, count as 0."""
         remaining_s, later_time = attempt.end - attempt.start, attempt.start
+        outages = self.checker.reboots + [{"start": attempt.start - 1e-6, "end": attempt.start}]
         for offset in reversed(range(min(end_offset, self.known_end))):
             at = self.timestamps[offset] / 1000 - self.checker.settings["wall_offset_s"]
-            if not any(at < event["end"] + 1 and event["start"] < later_time for event in self.checker.reboots):
+            if not any(at < event["end"] + 1 and event["start"] < later_time for event in outages):
                 remaining_s -= max(0, later_time - at)
             if remaining_s < -CLOCK_TOLERANCE_MS / 1000:
                 return offset + 1
@@ -1704,6 +1707,8 @@ class HistoryChecker:
 
     def has_unmeasured_downtime(self, attempt):
         """docs/known-issues.md: a consumer repeats up to its delay of earlier records if its group's leader reboots while the peer is down."""
+        if self.clock_time < attempt.start and self.overlaps_event(attempt, ["recover"], 0):
+            return True  # A takeover from a tail while the clocks disagree.
         events = [
             event
             for event in self.reboots + self.events_by_kind["kill"]

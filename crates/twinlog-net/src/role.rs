@@ -49,7 +49,7 @@ pub enum Permission {
 impl Permission {
     fn get_error_suffix(self) -> &'static str {
         if self == Self::Trim {
-            ": holding cursors, trims, snapshots and reconciliations need the role operator"
+            ": holding cursors, trims, snapshots, reconciliations and changes of ledgers need the role operator"
         } else {
             ""
         }
