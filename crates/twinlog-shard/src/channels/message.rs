@@ -14,6 +14,7 @@ const KIND_PROBE_PASSED: u8 = 4;
 /// These need format version 7.
 const KIND_NORMAL_PRIORITY_DELIVERY: u8 = 5;
 const KIND_LOW_PRIORITY_DELIVERY: u8 = 6;
+const KIND_NORMAL_PRIORITY_PROBE: u8 = 7;
 
 /// Names one attempt of a delivery. Its reply repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +22,7 @@ pub(crate) struct AttemptTag {
     pub number: u64,
     pub source_group: GroupId,
     pub destination_group: GroupId,
-    /// The kind of a delivery has it. All other items decode with a high one.
+    /// The kind of a delivery or a probe has it. A reply decodes with a high one.
     pub priority: DeliveryPriority,
 }
 
@@ -48,7 +49,8 @@ impl AttemptTag {
     }
 
     pub fn encode_probe(self, output: &mut Vec<u8>) {
-        self.start_item(KIND_PROBE, output);
+        let is_urgent = self.priority == DeliveryPriority::High;
+        self.start_item(if is_urgent { KIND_PROBE } else { KIND_NORMAL_PRIORITY_PROBE }, output);
     }
 }
 
@@ -123,7 +125,7 @@ impl ChannelMessage {
             let (source_group, destination_group) = (GroupId(read_id(&mut decoder)?), GroupId(read_id(&mut decoder)?));
             let priority = match kind {
                 KIND_LOW_PRIORITY_DELIVERY => DeliveryPriority::Low,
-                KIND_NORMAL_PRIORITY_DELIVERY => DeliveryPriority::Normal,
+                KIND_NORMAL_PRIORITY_DELIVERY | KIND_NORMAL_PRIORITY_PROBE => DeliveryPriority::Normal,
                 _ => DeliveryPriority::High,
             };
             let tag = AttemptTag { number, source_group, destination_group, priority };
@@ -134,7 +136,7 @@ impl ChannelMessage {
                 KIND_ACKNOWLEDGEMENT => {
                     message.replies.push((tag, DeliveryReply::Acknowledgement(Acknowledgement::decode(&mut decoder)?)));
                 }
-                KIND_PROBE => message.probes.push(tag),
+                KIND_PROBE | KIND_NORMAL_PRIORITY_PROBE => message.probes.push(tag),
                 KIND_PROBE_PASSED => {
                     let safe_time = decoder.read_varint()?.wrapping_sub(1);
                     message.replies.push((tag, DeliveryReply::ProbePassed { safe_time }));
