@@ -70,7 +70,8 @@ async def measure_payments(
         assert record is not None and record.balance == expected_balance, f"{record}, expected {expected_balance}"
     percentiles = statistics.quantiles(latencies_s[rate * WARMUP_S :], n=100)
     latencies = f"p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms"
-    print(f"{rate} payments/s: {latencies}, {cpu_us:.1f} us of the interpreter's thread for each")
+    kind = "transfers" if uses_transfers else "payments"
+    print(f"{rate} {kind}/s: {latencies}, {cpu_us:.1f} us of the interpreter's thread for each")
 
 
 if __name__ == "__main__":
