@@ -98,6 +98,7 @@ One file for each design decision, with the options that were tried and their fi
 - [A backup and a restore in parts](ledger/divided-backup.md)
 - [History and reads from a time](ledger/statements.md)
 - [Carrying credits between nodes](ledger/credit-delivery.md)
+- [Credits that share the flushes and packets of calls](ledger/shared-flushes.md)
 - [Idempotency keys and expiring records](ledger/idempotency-keys.md)
 - [Channels for transfers](ledger/transfer-channels.md)
 - [Conservation through forced recoveries](ledger/channel-repair.md)

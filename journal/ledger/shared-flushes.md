@@ -45,8 +45,8 @@ The variants are switches in one binary ([patch](../experiments/shared-flushes-s
 | Payments instead, with 0.6.0 and with the bold row | 731 and 714 | 19,100 and 19,300 | 2.2 / 4.4 and 2.1 / 4.2 | |
 
 "That" is the bold row. **The targets of 0.6 times the CPU time and 0.85 times the bytes are missed, and payments show why.** A payment alone takes 0.53 and 0.88 times what a transfer of 0.6.0 took.
-So a credit could cost only 90 µs and no byte, but its one necessary message costs more than that. The bytes barely move because the 40 nodes share a disk that was at its limit of about 18,000 flushes/s:
-each flush that a credit leaves goes to a call, which shows as the lower p50.
+So a credit could cost only 90 µs and no byte, but it adds 190 µs even with the wait of 40 ms, which leaves little more than its delivery. Flushes per call fell only from 1.9 to 1.65, where a payment has 1.7.
+The 40 nodes share one disk, which made 18,000 to 21,000 flushes/s, so calls and credits probably shared flushes in its queue before.
 
 With 600 nodes on separate machines, one run of the bold row had a healthy p50 of 3.4 ms, and 700 µs per call against 423 for a payment. Those hosts were faster than in the run of 0.6.0, so the ratio of 1.65 against 1.6 shows no gain.
 That earlier ratio came from saturated machines, which batch more. The run had 0.38 probes of sweeps per call, whose first attempts have had no replies since. That is not measured.
