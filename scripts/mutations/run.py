@@ -76,9 +76,6 @@ class Mutation:
             return ["transfers"]
         if self.file.startswith("twinlog-storage/"):
             return ["storage", "simulation"]
-        # The model of the record has no relays.
-        if self.file.endswith("rollback_guard/guard/relays.rs"):
-            return ["simulation"]
         if self.file.startswith("twinlog-consensus/src/rollback_guard/"):
             return ["exhaustive", "simulation"]
         return CORE_CHECKS if self.file.startswith("twinlog-consensus/") else ["simulation"]

@@ -1,4 +1,4 @@
-# Covered by: node_that_reaches_only_its_relay_serves_nothing
+# Covered by: node_that_reaches_only_its_relay_stops_serving
 """A relay whose settings name another store answers probes, so a replica without peer and witness acknowledges writes.
 
 Steps:
