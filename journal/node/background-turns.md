@@ -19,8 +19,8 @@ Several kinds of work on the node's thread had no bound, and delayed the payment
 | A measured time | The shard has no clock within an iteration, and the simulator must repeat. |
 | **A budget of estimated CPU time that grows with the clock, and one queue of tasks** | Chosen |
 
-`BackgroundBudget` admits half of the elapsed time. A step is charged after it has run, so a batch of 200 timers is followed by a pause of 3 ms.
-The estimates are 20 µs for a reply to a waiting read, 8 µs for a timer, and 10 µs plus the bytes for a consumer's reply. The consumers' own bound per iteration is gone.
+`BackgroundBudget` admits half of the elapsed time. A step is charged after it has run, so a batch of 200 timers is followed by a pause of 6 ms.
+The estimates are 20 µs for a reply to a waiting read, 16 µs for a timer, and 10 µs plus the bytes for a consumer's reply. The consumers' own bound per iteration is gone.
 A subscriber that waits for its turn gets more records in its reply, so the cost per record falls with the load.
 
 The checkpoint is in the storage, which has no access to that budget. It stops after 128 KiB of states, and pauses for about twice their encoding time.
@@ -34,7 +34,18 @@ On virtual time, the most work in one millisecond:
 | Work | Before | Now |
 |---|---|---|
 | Replies to 1,000 long polls | 1,000 | At most 64 |
-| Commits of expired holds, of 16,000 in 32 groups | 2,856 | 588 |
+| Commits of expired holds, of 16,000 in 32 groups | 2,856 | 588, at 8 µs per timer |
+
+On real processes, in alternating runs on a busy machine with raised priorities. The builds also differ in other commits. Times are the p99 of the other payments, in ms.
+
+| Case | Before | Now |
+|---|---|---|
+| 1,000 subscribers of a group with 200 appends/s | 72, 114, 88, with 1.15 cores | **9.3, 7.8, 7.9**, with 0.58 cores |
+| 15,000 producers in each of 16 groups | 19 and 13.5, with three iterations over 20 ms | **7.3 and 6.7**, with none |
+| 600,000 holds with one deadline in 13 groups, for each second of the expiry | 61 to 91, and 55 to 94 | 47 to 88, and 36 to 49, at 8 µs per timer |
+
+**The expiry still delays payments.** At 8 µs, the thread was 75% busy with 50,000 holds per second, because a node also applies the entries of its peer. The charge is now 16 µs.
+Its two runs had a p99 of 26 to 868 before and during the expiry, beside a CI run, so they show nothing. The next steps are a quiet machine, and batches of 32 timers while calls arrive, since a payment waits for a whole batch on each replica.
 
 ## Where features meet
 
