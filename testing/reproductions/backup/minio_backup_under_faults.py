@@ -98,7 +98,7 @@ with ProcessCluster(node_count=0) as store, LocalCluster(NODE_COUNT, GROUP_COUNT
     run.compare_counts("records", expected_rows, Counter(rows))
     declined = {call.request.idempotency_key for call in run.operations if call.result == log_pb2.ERROR_CODE_OVERDRAFT}
     copied = duckdb.sql(
-        "SELECT idempotency_key FROM log WHERE kind = 'rejection' AND error_code = 'OVERDRAFT'"
+        "SELECT idempotency_key FROM log WHERE kind = 'decline' AND error_code = 'OVERDRAFT'"
     ).fetchall()
     run.violations += [f"the declined transfer {key} is missing" for key in declined - {key for (key,) in copied}]
     total = duckdb.sql(
