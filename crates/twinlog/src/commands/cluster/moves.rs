@@ -229,7 +229,7 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     {
         // Large groups with one copy are rebuilt on many nodes. The new node gets its share once they are paired.
         let groups = editor.load_metadata().await?.metadata.groups;
-        if count_replicas(&groups, new_node_id) * 2 < count_replicas(&previous_groups, node_id) {
+        if count_replicas(&groups, new_node_id) + 1 < count_replicas(&previous_groups, node_id) {
             wait_for_moves(&editor, &MoveGoal { rebalance: true, ..procedure.goal.clone() }, options, 1).await?;
         }
     }
