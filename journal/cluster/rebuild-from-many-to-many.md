@@ -22,7 +22,11 @@ The cost is a second copy of the data: the wiped node is then nearly empty. `rep
 The controller does not do it, because it cannot tell such a node from one that an operator keeps empty.
 
 In one run of 28 processes with 2 GB on the wiped node, the controller moved 11 of the 13 groups elsewhere, without a violation. They shared one overloaded disk, so the run has no usable time.
-`workloads/machines-rebuild.toml` is prepared for separate disks, and the target of 10 minutes is not measured.
+
+One run of `workloads/machines-rebuild.toml` on 28 separate machines copied the 5.63 GB of a dead node from four sources to 13 destinations in 14 s. That is 400 MB/s, or 11 minutes for 267 GB, against a target of 10.
+It includes the start, in which the disks' spare rates take about 1.5 s to rise, and the end, in which the last groups copy alone. Half of the writes had two copies after 6 s. No call failed.
+The p99 of a second was 5 to 7 ms on one copy before the rebuild, 14 to 26 ms in its first 9 s, and 6 to 11 afterwards, so the target of twice the healthy one is missed too. A second has only 500 writes. Whether the sources' disks or their
+tunnelled network caused that was not measured. A download has one chunk in flight, and more would be the next step for the last groups.
 
 ## The return of an evacuated rack
 

@@ -119,6 +119,9 @@ Two runs of `limited-link` had no second fence, and were paired after 10.1 and 1
 Most seconds had 6 to 8 ms, like the cut itself, in which each write waits for the witness. The first second and one or two of the next three had 13 to 31 ms. The simulator has no such peaks, and all 267 groups took snapshots, so the shared disk is the suspect.
 The report now leaves the fault `bandwidth` out of its phases.
 
+`rack_cut_then_rack_loss.py` derives its link from its own load. On an overloaded machine that gave 0.45 to 0.8 Mbit/s for four senders, and no group paired within 60 s, in four runs with this pacer and two with the second.
+One send of 2 KiB then takes 25 ms, and the lowest rates fill the link, so the peers keep suspecting each other. With five times the script's threads, two runs paired after 9.2 and 9.4 s.
+
 ## Results in the simulator
 
 Single runs of `twinlog-sim benchmark`, of the first version.
