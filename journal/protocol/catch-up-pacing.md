@@ -71,6 +71,9 @@ Time until all are paired, in ms, with 40 nodes, 11,000 calls/s of which 15% go 
 | 4 starved, iterations of 4 ms | Over 60,000 | Over 60,000 | 1,004 |
 | The same with transfers | 16,686 | 16,392 | 1,292 |
 
+With all changes of this page, 600 simulated nodes at 150,000/s, of which 30 were starved and all had iterations of 1 ms, were paired 550 ms after a cut of 12 s. That run used snapshots.
+With 60 nodes and a longer healthy phase, which leads to entries, it took 502 ms.
+
 The larger rounds overfilled the tiny disks of the simulator's tests. So a follower now reports its free space, and the entries in flight stay within 1/16 of it.
 
 ## Busy machines filled the link
