@@ -54,7 +54,7 @@ That build spaced overlapping batches by 0.25 ms.
 | | 24 | 5,000 | 11.5 | 16.0 / 56 | 11.5 |
 | The same with a tenth of the record writes | 12 | 5,000 | 8.7 | 12.1 / 29 | 8.3 |
 
-- **Our guess of 16,000 reads per second was wrong.** The packets of the batches and of the confirmations loaded the store's tunnels as much as the nodes' own reads had. The default is now 5,000 for both stores,
+- **Our guess of 16,000 reads per second was wrong.** The packets of the batches and of the confirmations loaded the store's tunnels as much as the nodes' own reads had. The default became 5,000 for both stores,
   and overlapping batches are 1 ms apart. The two series differ in the machines' state too, so they do not separate that gain.
 - **The 12.7 ms of an idle etcd are now 6.7.** Tokio's timers had started each batch up to 2 ms late, and the relays had shared etcd's machines. What is left is half a spacing, a round trip to the leader,
   and on average one and a half between the members, because etcd confirms one read index at a time.
@@ -73,7 +73,8 @@ That build spaced overlapping batches by 0.25 ms.
 What stands in the way:
 
 - **CAS service.** The wait must fall to 3.3. By calculation, about 2.3 of the 4.2 are the two round trips, 1.2 half of a relay's spacing, and the rest the confirmation and the node's pacing.
-  So the spacing is the lever. A budget of 5,000 suited the slower hosts. A spacing that follows the round trip, with about 16 batches in flight from all relays, would gain about 0.7 here. It was not built or measured.
+  So the spacing is the lever. With `measure_records` on such hosts, 12 relays gave a p50 of 4.3 to 4.8 at 5,000 reads per second, 3.6 to 4.0 at 8,000, and 3.5 to 4.0 at 12,000.
+  **The default for the CAS service is now 8,000.** That 0.7 would give a ratio of about 1.9, and has not run at full size.
 - **etcd.** The wait must fall to 5.6, and its 3.5 round trips take about 4. On one machine, without any network, the wait is already 3.8: half a spacing, 1.2 in etcd and the node's pacing.
   There a disk instead of memory added 0.35, a tenth of the record writes saved 0.1, and `GOGC=800` for etcd saved 0.45, and 2 at p99. No setting closes that gap.
   etcd's leader spends about 25 µs for each key that it reads. A relay could keep the values and read only the revision, if the nodes aligned their record writes so that it rarely changes.

@@ -15,7 +15,8 @@ const MAX_PREFIX_BYTES: usize = 128;
 const KEPT_HISTORY_CALL_SPACING: Duration = Duration::from_millis(75);
 
 /// The default for the reads per second of all relays. Each reaches the store's leader, and delays the others beyond this rate.
-const DEFAULT_RELAY_BUDGET: u32 = 5000;
+const CAS_RELAY_BUDGET: u32 = 8000;
+const ETCD_RELAY_BUDGET: u32 = 5000;
 
 /// The kind of external store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -250,7 +251,8 @@ impl WitnessConfig {
 
     /// Returns the least time between two reads of a relay, so that all `relays` together keep to the store's budget.
     pub fn get_relay_spacing(&self) -> Duration {
-        Duration::from_secs(self.relays.len() as u64) / self.probe_budget.unwrap_or(DEFAULT_RELAY_BUDGET).max(1)
+        let default_budget = if self.backend == Backend::Cas { CAS_RELAY_BUDGET } else { ETCD_RELAY_BUDGET };
+        Duration::from_secs(self.relays.len() as u64) / self.probe_budget.unwrap_or(default_budget).max(1)
     }
 }
 
