@@ -82,6 +82,7 @@ and the simulator's witness is 2 ms nearer for each of about seven calls. We did
 | The calls that a client redirected for a hung node's other groups were no queries, so their followers waited 40 ms more. | One query counts for all groups of that node. | A tenth of 600 nodes, 44 seeds: the longest stall fell from 208 to 173, and those above 180 from 8 to none. |
 | **A false failover.** A follower took each query for 50 ms of silence, but a client also asks after a short timeout, a long poll or a refusal. The test had one seed. | Only a query with `is_leader_silent` counts. | Pauses and delays of 85 ms caused fences in half of 120 seeds before, and in none now. |
 | On a slow witness, leaders whose replies wait for it send nothing, and so noticed a cut 100 ms after the other rack, which won it. | Later ranks add half of that round trip, up to 200 ms. | A link that flaps every second cost over 400 register calls in 5 of 16 seeds before, and in none of 24 now. |
+| That campaign counted its 110 ms from the leader's last frame, which can long precede the call. So a follower could overtake a live leader behind a cut link. | They count from the client's call. | |
 | A loser ignored the notice of the expiry if another arrived with it, and then waited 0.8 s. | It counts. | |
 
 With these changes a release build stalled for 63 ms in the cut, 129 for a hung node and 146 for a hung rack, in one run on tmpfs. Five runs of a build with little optimization gave 133 to 148

@@ -138,7 +138,7 @@ impl RequestQueues {
     }
 
     /// Returns whether the oldest queued call is the query with which a client looks for the successor of a silent leader.
-    pub fn has_hedged_call(&self) -> bool {
+    fn has_hedged_call(&self) -> bool {
         self.awaiting_leader.front().is_some_and(|call| call.request.is_leader_query())
     }
 

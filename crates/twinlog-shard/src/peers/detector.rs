@@ -301,7 +301,7 @@ impl FailureDetector {
             ping: self.ping_timeout.map(|(campaign_time, ping_cause)| UnansweredPing {
                 is_fence_overdue: now >= campaign_time,
                 silence: self.get_silence(now),
-                has_client_query: self.ping_timer.has_client_query(),
+                client_wait,
                 // In a cut, the leader may detect the failure later than this node.
                 hedged_timeout: timeouts.peer_timeout
                     + if ping_cause == FailureCause::RackCut {
@@ -343,7 +343,11 @@ impl FailureDetector {
         let check_time = self.ping_timer.get_check_time(now, config).filter(|_| self.is_timing_ping(now, config));
         let campaign_time =
             self.failure.and_then(|failure| failure.ping).map(|ping| self.last_frame_at + ping.hedged_timeout);
-        check_time.into_iter().chain(self.silence_deadline).chain(campaign_time.filter(|time| *time > now)).min()
+        let client_campaign_time = self.failure.and_then(|failure| failure.ping).and_then(|ping| {
+            Some(now + ping.hedged_timeout.checked_sub(self.ping_timer.get_client_wait_duration(now, config)?)?)
+        });
+        let campaign_times = campaign_time.into_iter().chain(client_campaign_time).filter(|time| *time > now);
+        check_time.into_iter().chain(self.silence_deadline).chain(campaign_times).min()
     }
 
     /// Returns the largest jitter of the link, of this node and of the peer.

@@ -36,10 +36,6 @@ impl PingTimer {
         self.client_query_at.get_or_insert(now);
     }
 
-    pub fn has_client_query(&self) -> bool {
-        self.client_query_at.is_some()
-    }
-
     /// Returns for how long the peer has answered neither a client nor the ping. A client asks after about the rack timeout.
     pub fn get_client_wait_duration(&self, now: MonotonicTime, config: &ShardConfig) -> Option<Duration> {
         Some(now.duration_since(self.client_query_at?.max(self.ping_sent_at?)) + get_rack_timeout(config))

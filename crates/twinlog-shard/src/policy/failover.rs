@@ -17,8 +17,6 @@ pub(crate) struct WaitingCalls {
     pub has_any_call: bool,
     /// Some call can be answered without a second copy.
     pub has_single_copy_call: bool,
-    /// A client asks this replica because the leader has not answered it.
-    pub has_hedged_call: bool,
 }
 
 /// The load of the witness, as this node's register calls show it.
@@ -133,10 +131,8 @@ pub(crate) fn is_witness_campaign_due(config: &ShardConfig, input: CampaignInput
     if latency > config.fence_timeout / 8 {
         let is_saturated = latency.max(witness.busy_duration) > config.fence_timeout * 3 / 4;
         failure.duration >= if is_saturated { timeouts.idle_campaign } else { timeouts.busy_campaign }
-    } else if calls.has_hedged_call || failure.ping.is_some_and(|ping| ping.has_client_query) {
-        failure.is_fence_overdue_since_last_frame(config)
     } else {
-        failure.is_fence_overdue(config)
+        failure.is_fence_overdue_for_client(config)
     }
 }
 
@@ -146,11 +142,9 @@ mod tests {
     use crate::policy::failure::UnansweredPing;
     use crate::policy::timeouts::PingTimeouts;
 
-    const IDLE: WaitingCalls =
-        WaitingCalls { has_any_call: false, has_single_copy_call: false, has_hedged_call: false };
+    const IDLE: WaitingCalls = WaitingCalls { has_any_call: false, has_single_copy_call: false };
     const TWO_COPIES: WaitingCalls = WaitingCalls { has_any_call: true, ..IDLE };
     const BUSY: WaitingCalls = WaitingCalls { has_single_copy_call: true, ..TWO_COPIES };
-    const HEDGED: WaitingCalls = WaitingCalls { has_hedged_call: true, ..BUSY };
 
     /// Returns the first silence, in ms, for which `is_due` holds. A ping times out after `ping_timeout_ms` of it.
     fn find_due_ms(ping_timeout_ms: Option<u64>, is_flapping: bool, is_due: impl Fn(PeerFailure) -> bool) -> u64 {
@@ -160,7 +154,7 @@ mod tests {
                 is_fence_overdue: silence >= timeout + timeouts.campaign_delay,
                 silence,
                 hedged_timeout: timeouts.peer_timeout + timeouts.hedged_campaign_delay,
-                has_client_query: false,
+                client_wait: None,
             });
             PeerFailure { cause: FailureCause::Silence, duration: silence, is_flapping, ping }
         };
@@ -246,10 +240,14 @@ mod tests {
     }
 
     #[test]
-    fn query_for_another_group_of_the_leader_hastens_only_a_campaign_with_calls() {
-        for (calls, expected_ms) in [(BUSY, 110), (IDLE, 800)] {
-            let due_ms = find_due_ms(Some(100), false, |failure| {
-                let ping = failure.ping.map(|ping| UnansweredPing { has_client_query: true, ..ping });
+    fn wait_of_a_client_hastens_only_a_campaign_with_calls() {
+        // The client's call has reached the leader `call_ms` after its last frame.
+        for case @ (ping_timeout_ms, call_ms, calls, expected_ms) in
+            [(100, 0, BUSY, 110), (100, 20, BUSY, 130), (100, 50, BUSY, 140), (175, 0, BUSY, 175), (100, 0, IDLE, 800)]
+        {
+            let due_ms = find_due_ms(Some(ping_timeout_ms), false, |failure| {
+                let client_wait = Some(failure.duration - Duration::from_millis(call_ms));
+                let ping = failure.ping.map(|ping| UnansweredPing { client_wait, ..ping });
                 let input = CampaignInput {
                     failure: PeerFailure { ping, ..failure },
                     calls,
@@ -260,7 +258,7 @@ mod tests {
                 };
                 is_witness_campaign_due(&ShardConfig::default(), input)
             });
-            assert_eq!(due_ms, expected_ms, "{calls:?}");
+            assert_eq!(due_ms, expected_ms, "{case:?}");
         }
     }
 
@@ -271,9 +269,7 @@ mod tests {
             (Some(50), false, BUSY, [25, 300, 300], false, 90),
             (Some(100), false, BUSY, [0; 3], false, 140),
             (Some(175), false, BUSY, [0; 3], false, 215),
-            (Some(175), false, HEDGED, [0; 3], false, 175),
-            (Some(100), false, HEDGED, [0; 3], false, 110),
-            (None, false, HEDGED, [0; 3], false, 400),
+            (None, false, BUSY, [0; 3], false, 400),
             (Some(50), false, BUSY, [26, 0, 150], false, 400),
             (Some(50), false, BUSY, [26, 0, 151], false, 800),
             (Some(50), false, BUSY, [151, 0, 0], false, 800),

@@ -47,8 +47,8 @@ pub(crate) struct UnansweredPing {
     pub silence: Duration,
     /// The silence after which a live leader would have fenced for a call from before its last frame.
     pub hedged_timeout: Duration,
-    /// A client has found the peer silent too, for any group. So the peer has had a call, and times this link.
-    pub has_client_query: bool,
+    /// For how long a client, in any group, has found the peer silent too. The peer times this link since that client's call.
+    pub client_wait: Option<Duration>,
 }
 
 /// The result of the failure detector for a suspected peer.
@@ -82,11 +82,17 @@ impl PeerFailure {
         self.ping.is_some_and(|ping| ping.silence >= ping.hedged_timeout) || self.is_fence_overdue(config)
     }
 
+    /// Returns the same for a leader that has had the call for which a client waits.
+    pub fn is_fence_overdue_for_client(&self, config: &ShardConfig) -> bool {
+        self.ping.is_some_and(|ping| ping.client_wait >= Some(ping.hedged_timeout)) || self.is_fence_overdue(config)
+    }
+
     /// Counts the timeouts that have expired. While the count stays the same, the failure changes no decision.
     pub fn count_expired_timeouts(&self, config: &ShardConfig) -> usize {
         let FailureTimeouts { busy_campaign, idle_fence, idle_campaign, .. } = self.get_timeouts(config);
         [busy_campaign, idle_fence, idle_campaign].into_iter().filter(|timeout| self.duration >= *timeout).count()
             + usize::from(self.is_fence_overdue(config))
             + usize::from(self.is_fence_overdue_since_last_frame(config))
+            + usize::from(self.is_fence_overdue_for_client(config))
     }
 }

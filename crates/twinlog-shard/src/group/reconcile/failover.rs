@@ -139,7 +139,6 @@ impl Group {
         WaitingCalls {
             has_any_call: !self.calls.is_empty(),
             has_single_copy_call: self.calls.has_call_for_single_copy(),
-            has_hedged_call: self.calls.has_hedged_call(),
         }
     }
 }
