@@ -30,6 +30,7 @@ or "no attempt", a fix is left to try. These come first, because they take the f
 | [A quiet group stops a catch-up in steps](bugs/quiet-group-stops-catch-up-in-steps.md) | `quiet_group_stops_catch_up_in_steps` | A cursor for that group broke 2 of 1,000 seeds. One kind of stall is not diagnosed. |
 | [Single appends get `DISK_FULL` after such a catch-up](bugs/repair-cursor-blocks-catch-up.md), or [in a burst](bugs/burst-fills-disk-with-wal.md) | `repair_cursor_blocks_catch_up_after_cut` | Faster checkpoints made it rare. |
 | [Those steps are slow](bugs/seeds-that-miss-a-time-bound.md) | `small_followers_catch_up_in_steps_within_the_bound_of_the_simulator` | Steps that never ended are fixed. |
+| [The same after slow nodes and wipes](protocol/bypass-epochs.md#what-the-checks-found) | `small_disks_pair_within_the_bound_after_slow_nodes_and_wipes` | Nothing. |
 | Every tail of a group with transfers holds back retention | `tail_in_the_other_rack_holds_no_trim_and_no_settlement` | [The cursor advances in steps](ledger/advancing-repair-cursor.md). |
 | Credits wait until a group has moved back to an evacuated rack | `evacuated_rack_return_stops_credits` | Nothing. The outdated replica could be the learner. |
 | Credits of a group beside a dead node wait if that node's rack wins a cut | `lost_cut_stops_credits_of_rebuild` | Nothing. The claim could weigh solo leaders above writers. |

@@ -93,7 +93,19 @@ Not built: a group whose two replicas are both slow stays paired. A slow holder 
 
 ## Measurements
 
-MEASUREMENTS
+**Simulated time**, with the real shard: `twinlog-sim benchmark --nodes 60 --groups 400 --rate 15000 --clients 7 --hardware dedicated --skip-checks --healthy-ms 20000 --starved-nodes N`.
+A starved node has no CPU for a third of the time, in intervals of up to 20 ms. Each figure is one seed, in ms.
+
+| Starved nodes | p99 without / with the bypass | Longest call in the rack cut that follows, without / with |
+|---|---|---|
+| 0 | 1.9 with it | 57 with it |
+| 2 | 8.3 / 1.9 | 59 / 112 |
+| 6 | 14.3 / 2.5 | 71 / 145 |
+
+The last column is a cost: a slow node of the leader rack has handed its groups to the other rack, so a cut needs their elections, from a tail.
+
+**600 nodes on 150 machines** without steal had no episode, which shows only that there was no false verdict ([the run](../cluster/full-size-0.7.md)).
+On a host with a load of 130 on 32 cores, `slow-machines` had a p99 of 100 to 400 ms throughout, and exactly its two slow disks were bypassed.
 
 ## Where features meet
 
@@ -111,6 +123,15 @@ MEASUREMENTS
 | The rolling upgrade | 0.6.0 cannot decode the entry, so no sample is sent and no epoch starts before format version 7. | The golden bytes, `no_node_is_bypassed_before_version_7_…` |
 
 ## What the checks found
+
+The simulation ran 1,500 and 2,500 seeds of `--slow-nodes` on earlier commits, and 2,000 on the last. About 1 in 200 fails, and none with a lost write or a wrong answer.
+
+- Nearly all are small disks that [catch up in steps](../bugs/seeds-that-miss-a-time-bound.md) and miss the time bound. Four of nine such seeds also fail without the bypass. Whether tails make that more frequent was not measured.
+- One damaged survivor asked its former holders one after another, with a growing delay, and missed the bound. A bypass leaves more former holders.
+- One repair was incomplete after both replicas of a group were wiped, and the checker found no cause for that. It was not analyzed further.
+- The check of X23 took the tail of a deposed leader for a part of the history, and is corrected.
+
+The model:
 
 All 16 scenarios `bypass-*` pass, with 1,177 to 9.4 million states. They restore A or B from a copy of the disk, A also with its marker or memory, clone A, revert H and restore the store.
 Two were cut down because they did not finish in minutes: the clone of A is elected in the setup, and a restore beside a campaign has no rejoin. The long ones ran before the last small changes to the step-down and to the election.

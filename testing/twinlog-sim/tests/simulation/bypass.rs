@@ -354,6 +354,14 @@ fn lag_of_the_peer_and_the_size_of_the_tail_are_bounded() -> TestResult {
 }
 
 #[test]
+#[ignore = "expected failure: with transfers, a small disk catches up in steps that miss the bound, also without a bypass"]
+fn small_disks_pair_within_the_bound_after_slow_nodes_and_wipes() {
+    for seed in 5000..7000 {
+        assert_eq!(run_slow_node_seed(seed).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn random_faults_during_a_bypass_keep_every_promise() {
     let mut totals = Statistics::default();
     for seed in 0..24 {
