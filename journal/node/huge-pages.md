@@ -53,5 +53,7 @@ On a quiet machine at `f765487`, peak-payments.toml for 10 s shows a small gain 
 | On (900) | 3.6, 3.6, 3.3 | 7.9, 7.5, 7.8 | 6.6, 6.3, 5.9 | 37.3 to 37.5 | 626 to 629 |
 
 - It starts only once a node has 64 MiB and grows by 8 MiB/s, so 600 lightly loaded nodes still fit on one machine.
+  One step of 2 MiB used to suffice, and nearly idle nodes of a cluster of 1,950 then held up to 640 MB. So the growth must now last for three checks. Whether the population
+  caused the pauses of 0.2 to 1.1 s that those machines had is not known, and the new rule has not run there.
 - Each page is advised as huge only while it is populated. Otherwise the shard would take a huge fault after a purge.
 - `MADV_COLLAPSE` would need no memory in advance. It was not tried, because it blocks accesses to a page while it copies it.
