@@ -60,6 +60,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Bounding the memory of producers](node/producer-memory.md)
 - [The layers of the shard](node/shard-structure.md)
 - [Beyond one shard thread](node/shard-threads.md)
+- [The shard's thread and the WAL thread on one CPU](node/thread-pinning.md)
 - [Where the tail came from](node/tail-latency.md)
 - [Background work takes turns](node/background-turns.md)
 - [Unary calls beyond a node's capacity](node/unary-overload.md)

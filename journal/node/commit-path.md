@@ -122,4 +122,79 @@ a prefetch of the newest time mark, and the newest end sample inline. **Together
 | Transfers, follower | 5.0, 4.7, 4.4 | 5.0, 4.5, 5.2 |
 
 The third run with the changes lost CPU time to the host. The expected gain of about 4% is below the spread of these runs, and the longer prefetch may cost what the others save. They were not timed by themselves, nor on whole nodes.
-The next attempt should shrink `Group` instead, and use ten runs. A fourth change skipped a paired leader's step after a flush that commits nothing. It was dropped untimed: two simulations failed with it on a tree that was not tested without it.
+They were merged later, untimed by themselves, with those below.
+
+## The commit path of 0.7.0
+
+Figures are three alternating runs of 5 to 8 s before any fault, on a 32-core virtual machine that ran nothing else. **Its host was busy:** a star marks a run with at least 4% of steal, which raises the CPU time and lowers the bytes.
+0.6.0 is 5ea4e595 without LTO, and 0.7.0 is 48d5688a with the padding below. Each version ran its own load generator. No run had a violation.
+
+| Workload | Measure | 0.6.0 | 0.7.0, `release` | 0.7.0, `build-optimized` | Target |
+|---|---|---|---|---|---|
+| `node-shape` | Node CPU per call (µs) | 736, 645, 699* | 550, 501, 565* | 407, 409, 361 | |
+| `transfers-node-shape` | The same | 1,333*, 1,218*, 1,316 | 884, 836, 966* | 662, 648, 768* | 0.6 times: **0.50 to 0.58**. `release` has 0.66 to 0.73. |
+| | Bytes per write | 16,500*, 18,600*, 21,900 | 20,300, 20,700, 12,400* | 20,600, 21,100, 18,300* | 0.85 times: **missed**, about 0.95 without steal |
+| `peak-payments --rate 1200000` | Calls/s, in thousands | 571, 348*, 485* | | 697, 371*, 615* | 1.4 times: **missed**, 1.07 to 1.27 |
+| `transfers-full-rate --rate 400000` | The same | 301, 108*, 269* | 193, 78*, 234* | 161, 143*, 161 | 1.6 times: **missed, and a regression** |
+
+**The regression is not explained.** The nodes then use 14 to 17 cores instead of 18 to 21, a write puts a quarter to a half more bytes on the disks, and the median call times out. b59910a5, which precedes the bypass by default and the ledgers,
+completed 301,000 to 350,000 in another series. On an overloaded machine, one run of 12 nodes started 542 bypasses and completed almost nothing, but runs without the bypass and of 0.6.0 collapsed there too.
+The next step is this workload on a quiet machine with and without `shard.bypass_slow_nodes`.
+
+### Each change by itself
+
+| Change | Load | Without | With | Decision |
+|---|---|---|---|---|
+| Profile-guided optimization with thin LTO | `node-shape`, µs | 612, 651, 669 | 462, 505, 502 | Kept |
+| | Saturated payments, 1,000/s | 651, 666, 662 | 721, 681, 760 | |
+| Also splitting functions into hot and cold parts | `node-shape`, µs | 462, 505, 502 | 478, 501, 483 | Not kept |
+| [Two threads on one CPU](thread-pinning.md) | `node-shape`, µs | 720*, 625, 678* | 555, 512, 517 | Kept from 8 CPUs on. It gains nothing on four. |
+| The fields of a commit first in `Group`, no choice of a holder for routine inputs, no step after a flush that commits nothing, the three changes above, and the timer below | `node-shape`, µs, against 0.6.0 and so with all other changes of 0.7.0 | 736, 645, 699* | 720*, 625, 678* | Kept. The gain is within the noise. |
+| Postponing a timer whose deadline an answer has cancelled | `node-shape`, µs | 926, 622, 716 | 940, 759, 621 | Kept, for up to 100 fewer wake-ups per second by calculation. No gain is measurable. |
+| A cycle of 0.3 ms | 150,000 payments/s, µs | 87, 68, 65 | 68, 78, 71 | Not kept |
+| And clients each 1 ms | The same | 87, 68, 65 | 64, 67, 71 | Not kept. p99 was 8.1, 8.6 and 15.3 ms against 11.1, 8.7 and 6.5. |
+| | 100,000 transfers/s, µs | 182, 188, 175 | 189, 184, 160 | |
+| Padding a small WAL frame to the end of its page | `node-shape`, bytes | 18,640, 19,090 | 18,150, 18,830 | Not kept |
+| The code on huge pages, remapped by a preloaded library | 6 nodes on a busy machine, side by side, µs | 960, 642 | 1,102, 679 | Not kept |
+
+`Group` has a fixed order and an assertion on the size of its hot part, instead of a box. That loads the same lines, and `reconcile` can keep its two hot flags. Huge pages from the start were not added, because light nodes would pay 448 MiB.
+The host's speed drifted by up to 70% in the series of the cycles and the timer. [experiments/](../experiments) has the cycles and the padding as patches.
+
+The guess for the padding was a tenth of the bytes, since a flush on 600 nodes wrote 9,480 bytes instead of 8,192. It saved 2%, probably because the faster WAL formats more files in so short a run. It also broke a bound on the WAL's size and two simulations.
+**Bytes follow the number of flushes:** each writes at least two pages, on each of two replicas, so a faster node batches less and writes more. Only a delay of the flush or one copy of a page would change that.
+
+### Writes from the shard's thread
+
+[wal_aio.c](../experiments/wal_aio.c) flushes 8 KiB in 40 processes, each 400 times per second. The CPU times are per flush, in µs, and include the sleep between two flushes.
+
+| Variant | Process | Kernel workers | Sum | Flush (µs) |
+|---|---|---|---|---|
+| A second thread writes and flushes, as the node does | 110, 121, 139 | 16, 18, 19 | 126, 139, 158 | 438, 641, 758 |
+| The main thread submits a write with `RWF_DSYNC` | 53, 66, 69 | 40, 54, 61 | 93, 120, 130 | 382, 595, 706 |
+| The main thread submits the write, and a second one flushes | 93, 89, 118 | 34, 33, 41 | 127, 122, 159 | 428, 453, 705 |
+
+Half of the gain only moves to kernel workers. The rest is about 27 µs per flush. But `io_submit` blocks: on a file system that was frozen for a second, it took 1,119 ms. The event loop answers pings, reads and forwarded calls without its disk,
+and the detection of a slow disk relies on that. So it was not built.
+
+### Parity instead of the second copy
+
+Not built. A flush of one page writes two either way, so the user's shape gains nothing. Saturated payments on tmpfs completed 767,000, 788,000 and 952,000 per second against 721,000, 681,000 and 760,000 on the disk. That bounds the gain of
+writing nothing at 6 to 25%, and parity removes under half of the bytes. A stripe would also survive fewer bad pages than two copies do.
+
+### Where the time goes at 250 writes/s per node
+
+`perf` on 12 nodes of 0.6.0, on a busy machine, with 85% payments and 15% gets. No function of twinlog has over 1.6% of the samples.
+
+| Part | Main thread | WAL thread |
+|---|---|---|
+| Kernel | 20%: switches and wake-ups 10, the rest mostly TCP | 23%: switches 8, notifying the disk 3, the rest mostly ext4 |
+| Tokio, futures, h2, protobuf and the front end | 18% | 1% |
+| Shard, consensus, state machine and storage | 15% | 4% |
+| Allocation, copies, the standard library and the rest | 11% | 6% |
+
+A call takes 7.3 context switches, 3.1 `epoll_wait`, 3.3 sends, 3.2 receives, 4.1 packets, 1.3 flushes, 2.0 futex calls, 2.9 file writes and 0.4 timer resets. The warm code needs 20 µs, so nearly all of the 640 are cold caches and wake-ups.
+That is why the layout of the code and the CPU of the threads gained, and the removal of instructions did not. On this ext4 without a journal, each `fdatasync` also writes the inode, which is 5% of the samples.
+
+An idle node of 40 wakes about 90 times per second: 36 for frames, 20 for its tick, and most of the rest for timers of Tokio. That was not changed.
+
+At saturation the shard's thread has 8% in copies, 7% in the allocator and 6% in reference counts, and the rest is spread over cache misses in storage. The load generator takes as much CPU time as the nodes, so the machine is full.

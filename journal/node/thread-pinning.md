@@ -41,6 +41,8 @@ A process with at least 8 CPUs pins both threads to the CPU on which the shard's
 It unpins them if they are outside that range, or wait twice as long as they run, and then retries after 0.2 to 10 s. A starved thread runs for less than 1%, so it is released too.
 The limit of two lies between the measured ones. Smaller machines are left alone, because their p99 may be worse and their gain is within the noise.
 
+Timed by itself in the final form, it took `node-shape` from 720, 625 and 678 µs to 555, 512 and 517. Two of the first three runs had 10 to 17% of steal, and the second pair had none.
+
 So the gain is for machines with several nodes, which include that of the benchmarks. It does not lower the cost of the 600 nodes on four-core machines.
 A thread that a pinned one starts inherits its CPU, for up to 100 ms. `taskset -a` on a running node still works, because the process's CPUs are read from the checking thread each time.
 
@@ -48,7 +50,7 @@ A thread that a pinned one starts inherits its CPU, for up to 100 ms. `taskset -
 
 | Feature | Effect |
 |---|---|
-| A failover | A burst above half a CPU unpins the threads within 100 ms. Until then they share one CPU. The benchmark's cuts ran with it. |
+| A failover | A burst above half a CPU unpins the threads within 100 ms. Until then they share one CPU. No rack cut was timed with it, and the process tests of cuts pass. |
 | One copy with a tail | The same threads do the work. |
 | A move or rebuild | Background threads keep all CPUs. |
 | A forced recovery and its repair | None |

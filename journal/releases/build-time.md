@@ -20,3 +20,7 @@ So `release` has no measurable cost at saturation. Its lead is no gain: `dist` r
 `.ci/run` took 23 minutes with nine stages in sequence. It now builds the tests, builds the previous release without LTO, and runs the linters concurrently. It then runs
 `cargo test` beside the tests of the clients, the stores, the upgrade and the reproductions. From a fresh clone of c11a8ac8 that took 823 s, in one run: 351 s for the builds and 472 s for
 `cargo test`. Debian's packages and the crates' sources were already on the machine. No stage was dropped.
+
+## Profile-guided optimization
+
+`dist` now has 16 codegen units, and only `scripts/build-optimized` uses it. Its two builds and its training took 334 s on 32 cores, beside two release builds. [The commit path](../node/commit-path.md#the-commit-path-of-070) has the gain.

@@ -28,8 +28,8 @@ Times are in ms. The [runs on 600 nodes](../cluster/full-size-0.7.md) are single
 4. No tester has tried the new mechanisms from outside: batched reads, the quiet takeover, notices, the leader rack, the barrier, the pacer, and credits in a rebuild.
    The rolling upgrade passes `.ci/test-upgrade`, but not the history checker (below), and `.ci/run --release` has not run. The barrier is not model-checked.
 5. Slow machines: [the rules of bypass epochs](../protocol/bypass-epochs.md) are modelled, but no node starts one. The controller still moves replicas after seconds of slowness, as in every run on separate machines.
-6. The commit path: no change has landed. [experiments/](../experiments) has two patches for prefetching and idle steps, of which the first gained nothing and the second is untimed.
-   A third, untimed, has the switches `NO_REPAIR_RECORDS` and `DEFER_LOOKUPS` for the cost of a transfer on one copy.
+6. The commit path: [the targets, and a regression of saturated transfers](../node/commit-path.md#the-commit-path-of-070). [experiments/](../experiments) has the designs that were not kept.
+   One patch, untimed, has the switches `NO_REPAIR_RECORDS` and `DEFER_LOOKUPS` for the cost of a transfer on one copy.
 
 ## Open bugs without a test
 
