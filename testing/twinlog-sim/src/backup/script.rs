@@ -7,7 +7,7 @@ use super::{BackupCheck, SimulatedBackup, convert_error, replay::ReplayedGroup};
 use crate::{Simulation, Violation, clock::convert_to_unix_ms};
 
 /// On one copy each page waits for the witness, so smaller pages would not carry the entries of a load of transfers.
-const MIN_CONTINUOUS_PAGE_BYTES: u32 = 1536;
+const MIN_CONTINUOUS_PAGE_BYTES: u32 = 1365;
 
 impl Simulation {
     /// Returns the true time.
