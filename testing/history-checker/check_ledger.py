@@ -89,9 +89,9 @@ class LedgerChecker:
                     last_sequences[record.source_group] = record.sequence
 
     def check_reversal(self, log, record):
-        """The loss of a rack after a cut reverses no credit, unless the barrier has given up."""
+        """The loss of a rack after a cut reverses no credit, unless the barrier has given up, or a peer has taken over from a tail."""
         at = record.timestamp / 1000 - self.checker.settings["wall_offset_s"]
-        for event in self.checker.list_events("rack_loss", timeouts=0):
+        for event in self.checker.list_events("rack_loss", timeouts=0, may_take_over=False):
             if event["start"] < at < event["end"]:
                 self.report(
                     "reversed_credit", f"{log.name}, after the faults {event['faults']}: {format_message(record)}"

@@ -108,14 +108,40 @@ class CopyEpisodes:
                 self.run_faults(faults, self.random.choice([0, 0, 1, 3]), max_duration_s=1)
             time.sleep(self.random.choice([0, 0.1, 0.5, 2]))
             self.stop_commands()
-            timeout_count = sum(self.read_metric(node, "credit_barrier_timeouts_total") for node in self.node_ids)
-            self.stop_nodes(winners, True)
-        for node in winners:
+            timeout_count = self.stop_winning_rack(winners)
+        self.replace_rack(winners)
+        settings = [setting for setting in self.settings if setting.startswith("shard.tail_takeover=")]
+        has_takeover = settings[-1:] == ["shard.tail_takeover=true"] or self.varies_settings
+        start, may_take_over = self.events[first_event_index]["start"], has_takeover and "kill" in faults
+        self.log_event("rack_loss", start, faults=faults, timeouts=timeout_count, may_take_over=may_take_over)
+
+    def stop_winning_rack(self, nodes):
+        """Returns how often a barrier has given up."""
+        timeout_count = sum(self.read_metric(node, "credit_barrier_timeouts_total") for node in self.node_ids)
+        self.stop_nodes(nodes, True)
+        return timeout_count
+
+    def replace_rack(self, nodes, stopped_nodes=()):
+        for node in nodes:
             self.replace_directory(f"node-{node}", False)
-        self.start_nodes(winners)
-        self.recover_if_needed(winners)
+        self.start_nodes([*nodes, *stopped_nodes])
+        self.recover_if_needed(nodes)
         self.require_settled()
-        self.log_event("rack_loss", self.events[first_event_index]["start"], faults=faults, timeouts=timeout_count)
+
+    def run_reversal(self):
+        """Loses a rack after the barrier has given up on a dead node, so that the repair reverses and replays credits."""
+        self.stop_commands()
+        start, dead_node = time.monotonic(), self.random.choice(self.node_ids)
+        winners, losers = self.list_rack(dead_node + 1), self.list_rack(dead_node)
+        survivors = [sum(pair) - dead_node for pair in self.list_placements() if dead_node in pair]
+        self.stop_nodes(losers)
+        with self.keep_rules("cut_link", self.create_link_rules(survivors[:1], losers)):
+            time.sleep(4)
+            self.start_nodes([node for node in losers if node != dead_node])
+            time.sleep(9)
+            timeout_count = self.stop_winning_rack(winners)
+        self.replace_rack(winners, [dead_node])
+        self.log_event("rack_loss", start, faults=["dead_node"], timeouts=timeout_count, may_take_over=False)
 
     def run_rebuild(self):
         """Copies the replicas of one node over a narrow link, to its empty disk or to the other nodes of its rack."""
