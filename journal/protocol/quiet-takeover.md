@@ -82,11 +82,20 @@ and the simulator's witness is 2 ms nearer for each of about seven calls. We did
 | The calls that a client redirected for a hung node's other groups were no queries, so their followers waited 40 ms more. | One query counts for all groups of that node. | A tenth of 600 nodes, 44 seeds: the longest stall fell from 208 to 173, and those above 180 from 8 to none. |
 | **A false failover.** A follower took each query for 50 ms of silence, but a client also asks after a short timeout, a long poll or a refusal. The test had one seed. | Only a query with `is_leader_silent` counts. | Pauses and delays of 85 ms caused fences in half of 120 seeds before, and in none now. |
 | On a slow witness, leaders whose replies wait for it send nothing, and so noticed a cut 100 ms after the other rack, which won it. | Later ranks add half of that round trip, up to 200 ms. | A link that flaps every second cost over 400 register calls in 5 of 16 seeds before, and in none of 24 now. |
-| That campaign counted its 110 ms from the leader's last frame, which can long precede the call. So a follower could overtake a live leader behind a cut link. | They count from the client's call. | |
+| That campaign counted its 110 ms from the leader's last frame, which can long precede the call. So a follower could overtake a live leader behind a cut link. | They count from the client's call. | That costs a hung node 6 ms at the median of the 44 seeds, which is now 148. The longest is 190. |
 | A loser ignored the notice of the expiry if another arrived with it, and then waited 0.8 s. | It counts. | |
 
-With these changes a release build stalled for 63 ms in the cut, 129 for a hung node and 146 for a hung rack, in one run on tmpfs. Five runs of a build with little optimization gave 133 to 148
-for a hung node, but 156 to 349 for a hung rack, although the median group was fenced after 116 to 126. Three of them shared a busy disk, and in two a survivor suspected a peer half a second later. That was not traced.
+The following real runs have all these changes except the count from the client's call. The machine was busy, and the processes had real-time priority.
+
+| Run | Stall: cut, hung node, hung rack |
+|---|---|
+| Release build on tmpfs, only the hung rack, 50,000 keys | 122 to 126 in four runs |
+| Release build on tmpfs, the first three faults of the workload | 63, 129, 146 |
+| The same on the shared disk | 73, 139, 169 and 78, 136, 157. While that disk was saturated: 155, 560, 669. |
+| A build with little optimization, five runs | 64 to 72, 133 to 148, and 156 to 349 |
+
+So a hung rack **still misses** 150 ms in the whole workload. The median group is fenced after about 120 ms, and in one traced run the first commit then took 34 ms on most nodes, against 6 with only that fault.
+The next step is to split those 34 ms into the holder's flush and the two record writes. Twice, in the slow build, a survivor also suspected a peer half a second later, which was not traced.
 
 ## Not built
 
