@@ -40,8 +40,9 @@ fn primary_leads_on_two_copies_again_after_a_cut() {
 
 #[test]
 fn follower_adds_no_delay_to_its_ping_timeout_for_a_client_that_has_waited_for_the_leader() {
-    let cases: [(api::call::Request, bool); 2] =
-        [(api::GetLeaderRequest::default().into(), true), (api::ReadRequest::default().into(), false)];
+    let create_query = |is_leader_silent| api::GetLeaderRequest { is_leader_silent, ..Default::default() }.into();
+    let cases: [(api::call::Request, bool); 3] =
+        [(create_query(true), true), (create_query(false), false), (api::ReadRequest::default().into(), false)];
     for (request, is_leader_expected) in cases {
         let mut pair = ShardPair::start(1);
         pair.is_link_cut = true;
