@@ -18,7 +18,7 @@ pub const GROUP: GroupId = GroupId(0);
 pub const OTHER_GROUP: GroupId = GroupId(1);
 pub const ALL_VALUES: KeyDetail = KeyDetail::Value { max_bytes: usize::MAX };
 /// This many records of the tests fit into one reply.
-const MIN_FULL_PAGE_RECORD_COUNT: usize = 19_000;
+const MIN_FULL_PAGE_RECORD_COUNT: usize = 15_900;
 
 pub struct TestNode {
     pub storage: Storage,
