@@ -33,9 +33,26 @@ The progress was already in the groups' logs. A part is a range of groups, indep
 
 Twenty repeats of the process tests found two races. A starting part deleted the temporary file of another before that had locked it, and `--once` returned before its status was updated.
 
+## Measurements
+
+One run each on a quiet machine with 32 cores and one disk for all nodes and the backup. The source had 2 nodes and 32 groups, with payments that have a receipt of 200 bytes. The rates count the commands once.
+
+| Job | Size | Processes | Time | Rate per process | Memory | CPU seconds |
+|---|---|---|---|---|---|---|
+| First backup | 428 MB | 2 | 2.1 s | 102 MB/s | 832 MiB | 9 |
+| | 4,300 MB | 2 | 10.9 s | 197 MB/s | 1,043 MiB | 86 |
+| | 4,300 MB | 8 | 6.3 s | 85 MB/s | 905 MiB | 88 |
+| Restore to 2 nodes | 428 MB | 1 | 5.0 s | 86 MB/s | 558 MiB | 6 |
+| Restore to 8 nodes | 4,300 MB | 1 | 39.6 s | 109 MB/s | 1,022 MiB | 61 |
+| | 4,300 MB | 4 | 29.5 s | 36 MB/s | 993 MiB | 84 |
+
+Each restored trial balance equalled the source's. **The restore misses 200 MB/s here.** Its nodes wrote 35 GB to the one disk, which is 0.9 and 1.2 GB/s, and four processes gained only a third.
+So the disk is the probable limit, and the rate of a process on separate machines is unknown, as is the scaling to 16 processes. A backup of 0.6.0 with files of 128 MB took 1,527 MiB to restore.
+One partition alone reads, encodes and writes in turn, and gave 45 MB/s on a busy machine.
+
 ## What was left out
 
-- The nodes still write about 11 bytes for each restored one: two copies, each with a mirrored WAL, segments and key runs. At 80 TB in four hours that is about 100 MB/s per node, which is no limit.
+- The nodes still write 8 to 11 bytes for each restored one: two copies, each with a mirrored WAL, segments and key runs. At 80 TB in four hours that is about 100 MB/s per node, which is no limit.
   Loading by segments would need the tool to act as a peer.
 - A resumed part skips its check, but reads the files of its unfinished groups again. That takes less than the first load, but can be over an hour at full size.
 - `prune` still checks every file of the first kept snapshot, because that is its promise, and sends one request per file. A bulk deletion's reply would need its own check against a proxy's page.

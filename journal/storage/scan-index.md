@@ -30,6 +30,40 @@ the index can lag or be dropped, and a scan can change between the index and the
   A balance that another kind of value replaces therefore stays in its list.
 - **A scan of the log remembers the rows of each index page that it reads**, as one bit per offset and run. A stored bitmap would cost every merge, and a pass over the runs before the first page would not fit into a call.
 
+## Measurements
+
+On a busy machine, one run each, with a cold page cache:
+
+| | Before | After |
+|---|---|---|
+| 38,000 accounts after 0.15, 1.5 and 4.5 million payments | 0.6, 6.5 and 19.6 s | 0.50, 0.66 and 0.40 s |
+| `credits rejected` beside 400 MB of records | Reads 412 MB | Reads 1 MB |
+| A scan of 2 million unique keys in 204 MB | Reads 7,293 MB | Reads 595 MB |
+
+On a quiet machine with 32 cores and one disk, two nodes took payments with a receipt of 200 bytes to 500,000 accounts. With 32 groups and a cold cache, in one run, 2 s after a saturating fill:
+
+| Payments | Segments per node | Trial balance | `hold list` | Not yet indexed, per node |
+|---|---|---|---|---|
+| 1.4 million | 0.4 GB | 0.94 s | 0.13 s | 0.12 GB |
+| 14 million | 4.5 GB | 3.4 s | 0.23 s | 0.31 GB |
+
+The larger one took 1.1 and 1.5 s on restored clusters of 8 nodes with a warm cache. Which part of the growth is the lag, and which the cold lookups, was not separated.
+
+**The cost misses its target of 3% at saturation.** These are three alternating runs of 3.3 million payments on 13 groups, with the building of the index switched off and on:
+
+| | Off | On |
+|---|---|---|
+| Payments/s | 187,000, 227,000, 224,000 | 191,000, 196,000, 201,000 |
+| CPU seconds of both nodes | 69.5, 58.4, 59.6 | 74.0, 68.4, 68.1 |
+| p99 in ms at 20,000/s, from 2 s after the fill | 4.2, 4.2, 4.2 | 6.7, 6.4, 7.6 |
+| The same beside continuous trial balances | 7.1, 7.1, 7.7 | 8.1, 7.6, 7.7 |
+
+The medians differ by 12% of the rate and 15% of the CPU time, which is 1.3 µs per payment and node. No code on the shard's thread has changed, and the work is on the background thread.
+The index was still catching up during the third row, so its steady p99 is unknown. At the design size a node has 500 writes/s, for which that is under 0.1% of a core.
+
+A step of 16 MiB has about 50,000 payments for 38,000 accounts, so it copies over half of the balances, and a merge follows every few steps. Next: larger steps while a node is busy,
+building it from the checkpoint's entries, and a class of the scheduler that has only the spare rate. The gain of the short pages was not measured by itself.
+
 ## Past balances
 
 A copy keeps its header and its attributes, so a scan returns each balance with its logical time, `delta` and `previous_offset`. The state at a time T is thus a scan, and then
