@@ -153,7 +153,7 @@ class Attempt:
                 # A producer's refusal for two copies is logged too, and does not wait for them.
                 is_refusal = self.code == "INSUFFICIENT_COPIES"
                 self.has_wrong_flag = self.result.logged or (
-                    not request.producer_id if is_refusal else request.min_copies == 2
+                    not (request.producer_id or self.transport == "client") if is_refusal else request.min_copies == 2
                 )
                 self.result.logged, self.result.outcome, self.has_normalized_flags = True, pb.OUTCOME_NOT_APPLIED, True
         self.may_apply = not self.code or self.result.outcome == pb.OUTCOME_UNKNOWN
