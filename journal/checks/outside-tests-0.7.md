@@ -1,6 +1,72 @@
 # Tests of 0.7.0 from outside
 
-A model that wrote none of the code ran real processes on one machine, whose load average was 50 to 140 on 32 cores. So these runs judge safety and liveness, and no speed.
+A model that wrote none of the code ran real processes on one machine, whose load average was 50 to 240 on 32 cores. So these runs judge safety and liveness, and no speed.
+The first 31 runs used a release build of 3faf27e7. The others used development builds, with their assertions, of 10 later commits. The last 2 used 47756ec5.
+
+## Promises and episodes
+
+[The history checker](../../testing/history-checker/README.md) replays every log, and compares each reply with it. These episodes and checks are new.
+
+| Mechanism | Promise | Episode or check |
+|---|---|---|
+| Relays and batched reads | No acknowledgement without a majority of the store, or through a relay alone for over a period | `relays`: a split store, and relays that fail, lag or lose the store |
+| The claim, notices and the leader rack | Every group serves within 3 s of one fault, and no call of the client library times out | `availability`, `leader_rack`, and one run on 52 nodes for the delegates |
+| The barrier and the pacer | The loss of the winning rack during the catch-up reverses no credit | `barrier`: a link of 0.4 to 5 Mbit/s, flaps, restarts and moves |
+| The repair | It restores the sum, and ignores the rules of accounts | `reversal` |
+| A rebuild | Credits, snapshots and the backup stay right, and the group pairs | `rebuild`, `holder_loss`, `lost_rack` |
+| Bypass epochs | As in a pair, one fault loses nothing and needs no operator. `min_copies = 2` succeeds. | `bypass`, `slow`, and `SLOW=1` with every other episode |
+| Ledgers | Only transfers within a ledger change it, by the state, the minimum and `held` of each account | The model, in every run |
+| A payment's identity | One event for each transfer or decline, its debit on each credit, and the right outcome for each key | `check_payments.py`, in every run |
+| The scan index | A scan returns the state at its end, with or without `only_balances` | Every run with small files |
+| A divided backup and restore | All parts give one snapshot, with its ledgers, also after a kill | Up to 3 and 4 parts, in every run with a backup |
+| The rolling upgrade | All of the above hold in it, and through a step back | `upgrade` on all three stores |
+
+## What ran
+
+| | Count |
+|---|---|
+| Runs of 1 to 4 minutes, on 2 to 8 nodes and once on 52 | 101: 67 on the CAS service, 23 on etcd and 11 on MinIO. 75 passed at once, and the others are explained below. |
+| Recorded attempts, and acknowledged appends | 6,461,936 and 1,148,341, of which 329,609 had one copy |
+| Credits between groups, reversals, and snapshots | 343,818, 223 and 10,130 |
+| Compared payment events, declines, debits and outcomes | 149,106, 162,436, 438,735 and 66,879 |
+| Episodes, and those that began in a bypass | 625 and 191 |
+| Lost racks after a cut, wiped directories, power cuts and restores of a backup | 74, 349, 247 and 67 |
+
+`run.py 7133 180 barrier` is such a run. Its seed repeats the settings, but not the timing.
+
+No run lost an acknowledged write, applied one twice, read a stale value or changed the sum of a ledger. Three scripts ran beside the checker, without a violation:
+
+- `migrate` from 0.5.0 under transfers, with the cluster paired, cut, beside a dead node, and in a drain: 37,913 calls.
+- The rebuild of four groups of 170 MB on several nodes, through two kills and a cut: 41,004 calls.
+- Eight kinds of read by a restricted name showed no hidden payer, payee or amount, and `manage` was required where the manual says.
+
+## Faults of the product
+
+| Found | Result |
+|---|---|
+| If a frozen payer rejected a refund, the next refund paid the payee that had rejected the payment. | Fixed: the credit of a refund names no payer. |
+| The manual said that a bypass waits for either its leader or its holder if both fail. After a crash it needs the holder, and after a power loss both. | It is inherent. The manual and the known issues now say so. |
+| While the racks' clocks disagree, a consumer that starts before a takeover from a tail repeats records. 0.6.0 does too. | Open: `late_consumer_start_replays_records_with_wrong_clock` |
+
+## Other failed runs
+
+| Verdict | Runs | Cause | The checker now |
+|---|---|---|---|
+| `wrong_consumer_start`, also that of `upgrade` with seed 1 | 4 | The known early start: all active replicas had rebooted before the group answered. In one run the consumer started 1.3 s after the nodes. | Accepts a start that is early by at most its delay, and only then. It accepts no skip. |
+| `wrong_logged_flag` | 3 | A forwarding node of 0.6.0 drops `logged_on_one_copy`. A producer's logged refusal for two copies can get that flag too. Both err toward an unknown outcome. | Accepts these two cases. |
+| `reversed_credit` | 2 | A survivor restarted, and with `shard.tail_takeover` its peer appended the tail, which the known issues name. | Exempts that setting beside restarts. Both seeds pass without it. |
+| `late_expiry` | 1 | Each read of a data file took 700 ms. | Omits such seconds. |
+| `unanswered_call` | 1 | The machine had paused that node for over 2.4 s. | Is unchanged. |
+| Others | 12 | The checker lagged behind a new field or rule, started relays with S3, kept a learner in a recovery, or took the wrong generation for the ID of a rejected credit. | Is corrected. Each history with a wrong verdict then passed. |
+
+Two checks were weaker than they looked. `mutate.py` got `wrong_logged_flag` for every case, so that case could not fail. And the check of availability missed three of four outages of 4 s, because the load can pause in a group. Both are corrected.
+
+Not run: TLS under faults, memory images, 1,000 clients, and anything on separate machines. These changes to the checker have had no second reader.
+
+## Open bugs that now have a test
+
+`evacuated_rack_return_stops_credits` and `lost_cut_stops_credits_of_rebuild` fail as expected, and their controls pass. The episode `barrier` repeats the loss of `rack_cut_then_rack_loss.py`.
+The full holder, the two full disks, the reverted leader and the withdrawn times of a backup were not tried.
 
 ## Restored tests
 
@@ -19,3 +85,12 @@ These are the rows of [the review](review-of-changed-tests-0.7.md).
 | `schedules_are_valid_repeatable_and_use_every_kind` | 15% of the schedules limit the rack link. The other draws of each seed are unchanged. |
 | The hold checker of `twinlog bench` | **Not restored.** Its history does not say whether the clocks are equal. The history checker compares each timestamp and deadline with the one real clock. |
 | A grant of `id` ends the refusal of `migrate` | **Not restored.** It needs a new fixture from release 0.5. |
+
+These tests changed later, and the same reader checked them.
+
+| Test | Verdict |
+|---|---|
+| `outboxes_of_followers_stay_within_the_memory_of_their_node` | As strict. Its range follows the size of a credit, and is as narrow. |
+| The smallest page of the simulator's continuous backup | 1,536 bytes were an eighth too many for entries that grew by a third. The tests pass with 1,365. |
+| The refusal of a restore after a decline, and the kind in `minio_backup_under_faults.py` | As strict. The first has one more case. |
+| The transfer fixtures ignore `Record.payment` | As strict as before. Nothing checks the events that are derived from those old entries. |
