@@ -256,6 +256,12 @@ impl CreditSender {
         self.unknown_positions.iter().copied().take(MAX_LOOKUP_COUNT).collect()
     }
 
+    /// Requests the settled positions for which settlements wait, so that one lookup serves many acknowledgements.
+    pub fn request_copy_predecessors(&mut self) {
+        let unknown_predecessors = self.copy_predecessors.iter().filter(|(_, predecessor)| predecessor.is_none());
+        self.unknown_positions.extend(unknown_predecessors.map(|(group, _)| *group));
+    }
+
     pub fn has_unknown_positions(&self) -> bool {
         !self.unknown_positions.is_empty()
     }
@@ -320,8 +326,8 @@ impl CreditSender {
         };
         channel.acknowledged = Some(position);
         self.settlements.push((destination_group, position, channel.pending_sequences[0]));
-        if acknowledgement.relies_on_tail && self.copy_predecessors.entry(destination_group).or_default().is_none() {
-            self.unknown_positions.insert(destination_group);
+        if acknowledgement.relies_on_tail {
+            self.copy_predecessors.entry(destination_group).or_default();
         }
         for sequence in channel.pending_sequences.drain(..credit_count) {
             let index = acknowledgement.rejections.binary_search_by_key(&sequence, |(sequence, _)| *sequence);

@@ -166,6 +166,8 @@ impl LedgerLeader {
             self.receiver.evict_idle_channels();
             self.release_unused_memory();
         }
+        self.sender.request_copy_predecessors();
+        self.load_settled_positions(log);
         let max_node_bytes = log.get_max_outbox_bytes();
         if self.timer_index <= log.get_commit_index()
             && (self.timers_since_settlement == 0 || self.exceeds_memory_share(log.get_channels(), max_node_bytes, 2))
