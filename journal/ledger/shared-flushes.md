@@ -69,6 +69,22 @@ The profile is flat: copies 5%, the allocator 7%, and no function of ours above 
   The outbox keeps a credit inline, and transactions reuse their buffers. Its own gain in time is not measured.
 - **Index rows stay at seven.** Five are the receipt, the idempotency key and three balances. The other two are the positions of the channel, which a repair reads (X11).
 
+The kept build, with both the timer's work and the wait of 5 ms, has no quiet run of its own. Nor have the workloads with faults.
+
+### On one copy
+
+The records for a repair (X20) are what [0.6.0 added](../releases/cost-of-fixes-0.6.md#what-060-added-to-a-transfer-on-one-copy). A switch that drops them bounds their cost.
+These alternating runs have 8 nodes, 1,000 groups and 30,000 transfers/s in a cut of 9 s. The machine was busy, so only the counts are reliable.
+
+| For each call | With the records | Without |
+|---|---|---|
+| Lookups in memory | 1.76 (overloaded), 2.61, 2.60 | 1.91, 1.91, 1.95 |
+| Reads of files | 0 (overloaded), 0.14, 0.07 | 0.01, 0.02, 0.02 |
+| Node CPU (µs) | 71 (overloaded), 135, 155 | 118, 113, 110 |
+
+The source now looks up its settled positions once per timer, instead of once per acknowledgement. In one pair of runs with 250 groups and 8,000 transfers/s, the lookups fell from 2.45 to 1.95.
+They read the same keys. Those reads, the destination's old position and the copies of debits remain, because a repair needs them.
+
 ## What it costs
 
 - A credit commits up to 15 ms later. The report's `credits` run to its logging, so they omit the wait for a flush, which is about 2 ms on average and at most 7.
@@ -87,6 +103,9 @@ The new timing moved two seeds onto older gaps:
 
 - The check of the rack order excused a takeover from a tail only up to the entries that had committed before it. It now also excuses the uncommitted end of that tail.
 - In `--transfers` seed 160 of one commit, a follower with 96 KB to spare refused snapshots of 24 to 42 KB, and did not pair within the bound. Later commits moved the seed. That is not diagnosed.
+
+Of `--transfers --seed 20000 --count 1500`, the seeds 20322, 21138, 21301 and 21342 do not pair within the bound. All four have small or full disks, and none was run without these changes.
+No seed broke another property, and `--backup --seed 30000 --count 200` passes.
 
 ## Where features meet
 

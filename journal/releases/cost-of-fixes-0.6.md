@@ -140,4 +140,4 @@ This list is from the code. No quiet machine was free, so no item has a measured
 | The cut | Four nodes lead all groups, and the WAL has twice the bytes. Payments, which have none of the above, slowed from 7 to between 9 and 12 ms. |
 
 The first three are the records for a repair (X20), so they can be batched, but not dropped. [A patch](../experiments/one-copy-transfer-cost.patch) has two switches for that measurement: `NO_REPAIR_RECORDS=1` bounds their whole cost,
-and `DEFER_LOOKUPS=1` makes the second one batch per settlement. It has only been type-checked.
+and `DEFER_LOOKUPS=1` makes the second one batch per settlement. The latter is [now built](../ledger/shared-flushes.md#on-one-copy).
