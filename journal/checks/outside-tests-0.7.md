@@ -1,7 +1,7 @@
 # Tests of 0.7.0 from outside
 
 A model that wrote none of the code ran real processes on one machine, whose load average was 50 to 240 on 32 cores. So these runs judge safety and liveness, and no speed.
-The first 31 runs used a release build of 3faf27e7. The others used development builds, with their assertions, of 10 later commits. The last 2 used 47756ec5.
+The first 31 runs used a release build of 3faf27e7. The others used development builds, with their assertions, of 12 later commits. The last 3 used 746000cb.
 
 ## Promises and episodes
 
@@ -25,12 +25,12 @@ The first 31 runs used a release build of 3faf27e7. The others used development 
 
 | | Count |
 |---|---|
-| Runs of 1 to 4 minutes, on 2 to 8 nodes and once on 52 | 101: 67 on the CAS service, 23 on etcd and 11 on MinIO. 75 passed at once, and the others are explained below. |
-| Recorded attempts, and acknowledged appends | 6,461,936 and 1,148,341, of which 329,609 had one copy |
-| Credits between groups, reversals, and snapshots | 343,818, 223 and 10,130 |
-| Compared payment events, declines, debits and outcomes | 149,106, 162,436, 438,735 and 66,879 |
-| Episodes, and those that began in a bypass | 625 and 191 |
-| Lost racks after a cut, wiped directories, power cuts and restores of a backup | 74, 349, 247 and 67 |
+| Runs of 1 to 4 minutes, on 2 to 8 nodes and once on 52 | 109: 72 on the CAS service, 25 on etcd and 12 on MinIO. 82 passed at once, and the others are explained below. |
+| Recorded attempts, and acknowledged appends | 6,916,334 and 1,221,218, of which 346,838 had one copy |
+| Credits between groups, reversals, and snapshots | 362,451, 266 and 10,662 |
+| Compared payment events, declines, debits and outcomes | 165,477, 181,535, 486,692 and 73,577 |
+| Episodes, and those that began in a bypass | 655 and 194 |
+| Lost racks after a cut, wiped directories, power cuts and restores of a backup | 80, 368, 247 and 73 |
 
 `run.py 7133 180 barrier` is such a run. Its seed repeats the settings, but not the timing.
 
@@ -38,7 +38,7 @@ No run lost an acknowledged write, applied one twice, read a stale value or chan
 
 - `migrate` from 0.5.0 under transfers, with the cluster paired, cut, beside a dead node, and in a drain: 37,913 calls.
 - The rebuild of four groups of 170 MB on several nodes, through two kills and a cut: 41,004 calls.
-- Eight kinds of read by a restricted name showed no hidden payer, payee or amount, and `manage` was required where the manual says.
+- Seven kinds of read by a restricted name showed no hidden payer, payee or amount, and `manage` was required where the manual says.
 
 ## Faults of the product
 
@@ -52,12 +52,15 @@ No run lost an acknowledged write, applied one twice, read a stale value or chan
 
 | Verdict | Runs | Cause | The checker now |
 |---|---|---|---|
-| `wrong_consumer_start`, also that of `upgrade` with seed 1 | 4 | The known early start: all active replicas had rebooted before the group answered. In one run the consumer started 1.3 s after the nodes. | Accepts a start that is early by at most its delay, and only then. It accepts no skip. |
+| `wrong_consumer_start` | 5 | The known early start: all active replicas had rebooted before the group answered. In one run the consumer started 1.3 s after the nodes. | Accepts a start that is early by at most its delay, and only then. It accepts no skip. It still reports the fifth, in which only the survivor had rebooted, beside a fenced peer. |
 | `wrong_logged_flag` | 3 | A forwarding node of 0.6.0 drops `logged_on_one_copy`. A producer's logged refusal for two copies can get that flag too. Both err toward an unknown outcome. | Accepts these two cases. |
 | `reversed_credit` | 2 | A survivor restarted, and with `shard.tail_takeover` its peer appended the tail, which the known issues name. | Exempts that setting beside restarts. Both seeds pass without it. |
 | `late_expiry` | 1 | Each read of a data file took 700 ms. | Omits such seconds. |
 | `unanswered_call` | 1 | The machine had paused that node for over 2.4 s. | Is unchanged. |
-| Others | 12 | The checker lagged behind a new field or rule, started relays with S3, kept a learner in a recovery, or took the wrong generation for the ID of a rejected credit. | Is corrected. Each history with a wrong verdict then passed. |
+| Others | 12 | The checker lagged behind a new field or rule, started relays with S3, kept a learner in a recovery, or took the wrong generation for the ID of a rejected credit. | Is corrected. |
+
+The earlier history of `upgrade` with seed 1 and `wrong_consumer_start` no longer existed. That seed reboots every node three times, and a new run had six early starts, each within that bound.
+So it was most likely the same known issue. Only some of the failed histories were checked again after their correction.
 
 Two checks were weaker than they looked. `mutate.py` got `wrong_logged_flag` for every case, so that case could not fail. And the check of availability missed three of four outages of 4 s, because the load can pause in a group. Both are corrected.
 
