@@ -119,7 +119,7 @@ pub(crate) struct ReportExtension {
     /// The recipient's oldest `sent_at_us` since the sender's last frame, plus the time since its arrival.
     #[prost(fixed32, optional, tag = "111")]
     pub echoed_sent_at_us: Option<u32>,
-    /// Only with `sent_at_us`: the duration of a flush that the sender has just ended.
+    /// Only with `sent_at_us`: the duration of a flush that the sender has just ended, or the delay of its last tick.
     #[prost(uint32, optional, tag = "112")]
     pub recent_flush_us: Option<u32>,
     /// Only with `sent_at_us`, and if the sender has enough samples of the recipient.

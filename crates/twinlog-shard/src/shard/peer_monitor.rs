@@ -234,7 +234,7 @@ impl Shard {
             outputs: &mut context.outputs,
         };
         let samples_latency = format_version >= ClusterVersion::V7 && context.config.bypass_slow_nodes;
-        let recent_flush = context.stages.find_recent_flush(now.monotonic);
+        let recent_flush = context.stages.find_recent_delay(now.monotonic);
         context.peers.output_frames(io, report, |node_id, report| {
             if samples_latency {
                 context.slowness.fill_report(now.monotonic, node_id, recent_flush, &mut report.extension);

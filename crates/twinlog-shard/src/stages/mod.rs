@@ -24,6 +24,8 @@ const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// From these rates on, calls can queue for the CPU or the disk of a healthy node.
 const BUSY_OPERATIONS_PER_SECOND: u64 = 20_000;
 const BUSY_WRITTEN_BYTES_PER_SECOND: u64 = 32 << 20;
+/// A shorter delay of a tick is not reported, because an idle node would then make the flushes of the others look slow.
+const MIN_REPORTED_TICK_DELAY: Duration = Duration::from_millis(5);
 /// Frames report a flush for this long after its end. An idle node would otherwise repeat one slow flush.
 const MAX_REPORTED_FLUSH_AGE: Duration = Duration::from_millis(50);
 
@@ -68,6 +70,7 @@ pub(crate) struct StageMonitor {
     probe_waits: LatencyHistogram,
     key_lookups: LatencyHistogram,
     last_flush: Duration,
+    tick_delay: Duration,
     flush_started_at: Option<MonotonicTime>,
     /// The end and the duration of the last flush by the shard's clock, which includes the wake-ups of both threads.
     last_flush_wait: Option<(MonotonicTime, Duration)>,
@@ -80,6 +83,10 @@ pub(crate) struct StageMonitor {
 }
 
 impl StageMonitor {
+    pub fn record_tick_delay(&mut self, delay: Duration) {
+        self.tick_delay = delay;
+    }
+
     pub fn record_flush_start(&mut self, start_time: Option<MonotonicTime>) {
         self.flush_started_at = start_time;
     }
@@ -91,11 +98,13 @@ impl StageMonitor {
         self.flush_latency.record_sample(now, duration);
     }
 
-    /// Returns the duration of the last flush, if that has just ended.
-    pub fn find_recent_flush(&self, now: MonotonicTime) -> Option<Duration> {
+    /// Returns the duration of a flush that has just ended, or the delay of the last tick if that is longer. No round trip shows
+    /// the stalls of a leader, because its peers send only in reply, while it runs.
+    pub fn find_recent_delay(&self, now: MonotonicTime) -> Option<Duration> {
         self.last_flush_wait
             .filter(|(end_time, _)| now < *end_time + MAX_REPORTED_FLUSH_AGE)
             .map(|(_, duration)| duration)
+            .max(Some(self.tick_delay).filter(|delay| *delay >= MIN_REPORTED_TICK_DELAY))
     }
 
     /// Returns whether the node's own load can explain its latencies.

@@ -236,6 +236,20 @@ fn slow_node_of_a_large_leader_rack_hands_over_and_takes_over_within_a_second() 
 }
 
 #[test]
+fn starved_node_that_only_leads_is_found_slow() -> TestResult {
+    let config = SimulationConfig { request_rate: 3000.0, library_share: 1.0, ..SimulationConfig::new(0, 40, 120) };
+    let mut simulation = start_cluster(config)?;
+    simulation.run_for(SECOND)?;
+    let [node_id, _] = simulation.find_pair(0).unwrap();
+    for _ in 0..50 {
+        simulation.inject_fault(Fault::Pause { node_id }, DELAY / 2);
+        simulation.run_for(DELAY)?;
+    }
+    assert_eq!(simulation.list_metric_values("slow")?[node_id as usize], 1);
+    Ok(())
+}
+
+#[test]
 fn one_rack_takes_over_every_group_in_a_cut_and_after_the_loss_of_the_other() -> TestResult {
     for (rack, is_lost) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut config = create_config(rack.into());
