@@ -1,46 +1,81 @@
 # The state of the work on 0.7.0
 
-## Targets of the rack cut
+Times are in ms. The [runs on separate machines](../cluster/full-size-0.7.md#the-third-series-ddb3ed25) are single runs of ddb3ed25 with 12 relays. Their hosts were faster than those of 0.6.0, so only the ratios compare.
 
-Times are in ms. The [runs on 600 nodes](../cluster/full-size-0.7.md) are single runs of commits that precede the last changes of the claim and of the pacer.
+## The rack cut
 
 | Run | Measure | 0.6.0 | Now | Target | What stands in the way |
 |---|---|---|---|---|---|
-| 600 nodes, CAS service | p50 on one copy over healthy | 7.0 | 3.3 | 1.8 | [Two round trips, and the packet rate of three machines](../witness/batched-reads.md) |
-| | The same for p99 at the leader | 3.8 | 2.1 | 1.8 | The same |
-| | p99 of the worst second | 445 | 308 | 150 | Not rerun with [the quiet takeover](../protocol/quiet-takeover.md), which the simulator puts at 86 |
-| | All paired after | 2,900 | **11,600**, with transfers **45,000** | 1,000 | [The first pacer](../protocol/catch-up-pacing.md) starved busy groups. Its fix has not run there. |
-| 600 nodes, etcd | p50 on one copy over healthy | 13 | 5.0 | 2.5 | A read takes 12.7 even at a low load, which is not explained. |
-| | Worst second, failed calls | 2,067, 73 | 545, 0 | 400, 0 | 4,000 register writes take about 340. |
-| 1,950 nodes | | | Not run | | |
-| `node-shape`, three quiet runs | Stall of the cut | About 135 | 71 to 74 | 80, with p99 under 10 | p99 in the catch-up is 12 to 19. |
-| | A leading node hangs | | 150 to 173 | 150 | Detection |
-| | The leaders' rack hangs | | 157 to 181 | 150 | Real processes take 65 longer than the simulator, which is not traced. |
-| `transfers-node-shape` | Credit p99 in the catch-up | 753 | 381, on a busy machine | 200 | [The barrier](../ledger/credits-after-their-debits.md) waits for the slowest group. |
-| `limited-link`, a busy machine | Failovers, use of the link, p99 over healthy | | 0, 75 to 98%, 33 | 0, 70%, 2 | The cause of that p99 is unknown. |
+| 600 nodes, CAS service | p50 on one copy over healthy | 7.0 | 2.15 | 1.8 | [The relays' spacing](../witness/parallel-relay-reads.md). Its new default suggests 1.9, and has not run there. |
+| | The same for p99 at the leader | 3.8 | 2.2 | 1.8 | The same. The clients' p99 is 8.7 healthy and 13.8 on one copy. |
+| | p99 of the worst second | 445 | 83 | 150 | Met |
+| | All paired after | 2,900 | 1,600, with transfers 4,700 | 1,000 | The rejoin delay of a machine that stalls during the catch-up, and the start of the barrier |
+| 600 nodes, etcd | p50 on one copy over healthy | 13 | 3.5 | 2.5 | A read takes 3.5 round trips, and one member serves all. |
+| | Worst second, failed calls | 2,067, 73 | 190, 0 | 400, 0 | Met |
+| 1,950 nodes | p50 on one copy over healthy, failed calls | 55, 8.4% | 1.85, 0 | 2.5, 0 | Met, at 20,000/s |
+| `node-shape` | Stall of the cut | About 135 | 71 to 74 | 80, with p99 under 10 | Not repeated with [the last pacing](../protocol/catch-up-pacing.md) |
+| | A leading node hangs | | 129 to 139, on a busy machine | 150 | The simulator has up to 190 after the last change. |
+| | The leaders' rack hangs | | 146 to 169, on a busy machine | 150 | The first commit takes 34. |
+| `transfers-node-shape` | Credit p99 in the catch-up | 753 | 260 to 286 | 200 | [The barrier](../ledger/credits-after-their-debits.md) |
+| `limited-link` | Failovers, use of the link, p99 over healthy | | 0, 83%, 3.4 to 3.8 | 0, 70%, 2 | Probably the shared disk |
+
+Not run at full size: the floor, a real partition, a rack's power loss, leaders in both racks with payments, and higher rates at 1,950 nodes. `local up` starts no relays by default. One transfer for many small groups is not built.
+
+## Slow machines and rebuilds
+
+| Measure | Now | Target | What stands in the way |
+|---|---|---|---|
+| A slow machine leaves the commit path | [On by default](../protocol/bypass-epochs.md) | Twice the healthy p99 | See that page. The machines of the run at full size had no lasting slowness. |
+| Rebuild of 267 GB, from 5.6 GB on 28 machines | 11 minutes, p99 14 to 26 against 6 | 10 minutes, twice | Four sources |
+| [1,000 subscribers; many producers](../node/background-turns.md) | p99 8 to 9; 7 | No delay | |
+| Holds with one deadline | p99 36 to 88 | No delay | Batches of 200 timers. The last charge has no clean run. |
+| [1,000 clients](../clients/many-clients.md) | No collapse with a core per node | | With half a core, calls time out instead of getting `OVERLOADED`. |
+
+## The commit path
+
+| Workload | Measure | Now, over 0.6.0 | Target |
+|---|---|---|---|
+| `transfers-node-shape` | CPU per call | 0.50 to 0.58 with the profile-guided build, 0.66 to 0.73 without | 0.6 |
+| | Bytes per call | 0.92 to 0.95 | 0.85 |
+| Saturated payments | Rate | 1.07 to 1.27 | 1.4 |
+| Saturated transfers | Rate | **0.55 to 0.85 at 48d5688a: a regression** | 1.6 |
+
+That comparison is in [the commit path](../node/commit-path.md#the-commit-path-of-070). Thread pinning, a fifth of the first gain, needs eight CPUs.
+Three alternating runs of `transfers-full-rate --rate 400000 --duration-s 8`, each with and without bypasses, narrow the regression:
+
+| Commit | Calls/s | A second before the first checkpoints | The worst second | Bytes per call |
+|---|---|---|---|---|
+| e86e4581, before the ledgers | 314,000 to 357,000 | About 380,000 | 129,000 to 238,000 | 4,000 to 4,600 |
+| 4fd44c4f | 240,000 to 311,000 | About 370,000 | 8,000 to 129,000 | 5,200 to 6,700 |
+
+The bypasses make no difference, and none started. The loss is in the seconds of the checkpoints, so the larger entries of the ledgers and the disk are the suspects. The wait of credits for their group's next entry is in that range too.
+Neither `transfers-full-rate` nor `authorizations-rack-cut` has run through its faults. The changes to unary calls, to the Rust client and to the WAL's second copy are not built, and the README's table is that of 0.6.0.
+
+## 80 TB and the ledger
+
+| Part | State |
+|---|---|
+| [Scans](../storage/scan-index.md) | They no longer grow with the history. The index costs 12% of the saturated rate on large groups, against a budget of 3%. |
+| [Divided backup and restore](../ledger/divided-backup.md) | 197 and 109 MB/s per process, against 200. Scaling on separate disks is not measured. |
+| [Placement](../cluster/rebalance-by-size.md) | By size, not yet by load |
+| Ledgers, account rules, a payment's identity, card holds | Built in all interfaces. They add 8% to a transfer's instructions, against a budget of 5%. Two of the three copies of the payer and the reference could be derived, which changes the format. |
+| Not started | The statement from the archive, the day's close, the file of transfers, the health port and the panels |
 
 ## Next steps
 
-1. Repeat the runs at 600 nodes with payments and transfers, with the floor and with both placements of leaders. Then run 1,950 nodes with 24 to 32 relays.
-2. A node that reaches only its relay commits for 0.5 s after an unanswered call to the store. That widens the window in which a survivor's memory image loses writes, which no gain may do.
-   Hold the relayed reads once the node's own call is late, instead of using them. See [the review](../checks/review-of-changed-tests-0.7.md#promise-4).
-3. Restore the weaker tests of that review. Those of `wal_copies.rs`, of the metadata merge and of the size of a transfer are restored.
-4. No tester has tried the new mechanisms from outside: batched reads, the quiet takeover, notices, the leader rack, the barrier, the pacer, and credits in a rebuild.
-   The rolling upgrade passes `.ci/test-upgrade`, but not the history checker (below), and `.ci/run --release` has not run. The barrier is not model-checked.
-5. Slow machines: [the rules of bypass epochs](../protocol/bypass-epochs.md) are modelled, but no node starts one. The controller still moves replicas after seconds of slowness, as in every run on separate machines.
-6. The commit path: [the targets, and a regression of saturated transfers](../node/commit-path.md#the-commit-path-of-070). [experiments/](../experiments) has the designs that were not kept.
-   One patch, untimed, has the switches `NO_REPAIR_RECORDS` and `DEFER_LOOKUPS` for the cost of a transfer on one copy.
+1. Remove the regression of saturated transfers, while the format may still change. Then run the two workloads with transfers through their faults.
+2. Diagnose the seeds below. Most are one kind: a small disk that pairs late.
+3. Model-check the relay's route and its parallel read, and run them beside processes of 0.6.0.
+4. Run `.ci/run --release`, which never has. Format 7 has no fixture. The documents have about 93,000 words, against a limit of 88,000.
 
 ## Open bugs without a test
 
 | Bug | Evidence |
 |---|---|
-| After an evacuated rack returns, a group's credits wait until it has moved back: up to 18 hours at full size, by calculation. It is the price of not reversing them. | The remedy is to reuse the outdated replica as the learner. |
+| A group with a small or full disk pairs after the simulator's bound, in about 60 s. | `--ledgers` 1158, 1929 and 3765; `--transfers` 1961, 20322, 21138, 21301 and 21342, each on its own commit. `retention_frees_two_disks_that_filled_in_turn` failed 13 of 96 seeds. |
+| Failures that did not repeat, and have no diagnosis | Transfer seed 160, `tail_with_the_whole_log_on_a_wiped_node_outlasts_the_survivor`, `new_node_relieves_a_full_node`, and a `Pending` credit in `channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired` |
+| A catch-up never ends below 1 Mbit/s. | `rack_cut_then_rack_loss.py paired` |
 | A holder without replicas stays full of the WAL of deleted tails. | Seed 700380 of 4c4c4bad, with the primary on node 1 |
-| Two full disks can fail to pair within the simulator's bound. | The failing seeds of `capacity::` moved with each change of timing. They pass now, without a diagnosis. |
 | A reverted leader can keep another entry at a committed position. | [From reading](../bugs/deposed-survivor-keeps-reverted-entry.md) |
-| If the other rack wins a cut, a rebuilding group's credits to that rack wait for the heal. | The rack-cut test of a rebuild, at half its load |
-| 1,000 clients collapse a node that lacks CPU time. | [Many clients](../clients/many-clients.md) |
-| `rack_cut_then_rack_loss.py` failed once on an earlier barrier. | It passed nine losses on the final one. |
 | A backup withdrew 300 ms of restorable times after a forced recovery. | `--backup`, seed 9300125, which no longer repeats |
-| During the rolling upgrade, a decline can have neither `logged` nor `logged_on_one_copy`. The history checker's episode `upgrade` therefore fails with `wrong_logged_flag`. | Seeds 1 and 2 on 92d831f5. The two printed calls were forwarded, so a node of 0.6.0 has probably dropped the new field. Neither run lost a write, and seed 1 also had a `wrong_consumer_start`. |
+| Whole machines were silent for up to a second at full size, without stolen CPU time. | The cause may be the host, or the node's huge pages. |
