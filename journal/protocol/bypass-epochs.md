@@ -93,6 +93,21 @@ Not built: a group whose two replicas are both slow stays paired. A slow holder 
 
 ## Measurements
 
+**Real processes:** 40 nodes on tmpfs of one shared 32-core host, with `--set storage.transfer_mb_per_s=1`. No quiet machine was free. The figures are the p99 of each second in ms, from a fault's third second on.
+
+| Workload | Host's load | Healthy | Without the bypass (load 65 to 115) | With it | Twice the healthy p99 |
+|---|---|---|---|---|---|
+| `slow-machines` | 65, 28 | 1.3 to 3.4; 0.8 to 1.4 | 54 and more | 1.6 to 4.2; 0.8 to 2.0. The first second of each fault has 50 and 22. | Met by the median second in both runs |
+| `slow-machines` | 60 and rising | 1.3 to 19 | | 8 to 552 | Not measurable |
+| `starved-machines`, CPU, before the last change | 42, 22 | 0.8 to 1.8 | 16 to 38 | 7 to 15 | Missed |
+| The same with the delay of ticks, and a smaller preload | 40 | 1.3 to 25 | | 7 to 11 for three seconds, then 2.3 to 5.6 | Not shown |
+| `starved-machines`, links | 42, 22 | 0.8 to 2.0 | 18 | 1.8 to 3.3, and 12 to 17 for about 3 s in each run | Missed |
+
+- **A starved node of the leader rack was never found.** Its peers send only in reply, while it runs, so its round trips were fast. It now reports a late tick like a slow flush.
+- **The episode of a node with stalling links lapses now and then,** probably because its samples become rare or fall into the phases without a stall. The second episode has a longer exit delay. That was not analyzed.
+- The links are cut for 20 ms of each 40. No run had real loss of packets. Credits had a p99 of 60 ms beside the slow disk, which is its pace.
+- One run of `starved-machines` at a load of 70 to 115 had 26 episodes, 5 timeouts and a p99 of 100 to 600 ms. Whether the bypasses made that overload worse is unknown.
+
 **Simulated time**, with the real shard: `twinlog-sim benchmark --nodes 60 --groups 400 --rate 15000 --clients 7 --hardware dedicated --skip-checks --healthy-ms 20000 --starved-nodes N`.
 A starved node has no CPU for a third of the time, in intervals of up to 20 ms. Each figure is one seed, in ms.
 
@@ -124,7 +139,7 @@ On a host with a load of 130 on 32 cores, `slow-machines` had a p99 of 100 to 40
 
 ## What the checks found
 
-The simulation ran 1,500 and 2,500 seeds of `--slow-nodes` on earlier commits, and 2,000 on the last. About 1 in 200 fails, and none with a lost write or a wrong answer.
+The simulation ran 1,500 and 2,500 seeds of `--slow-nodes` on earlier commits, and 2,000 before the delay of ticks was added. About 1 in 200 fails, and none with a lost write or a wrong answer.
 
 - Nearly all are small disks that [catch up in steps](../bugs/seeds-that-miss-a-time-bound.md) and miss the time bound. Four of nine such seeds also fail without the bypass. Whether tails make that more frequent was not measured.
 - One damaged survivor asked its former holders one after another, with a growing delay, and missed the bound. A bypass leaves more former holders.
