@@ -84,3 +84,29 @@ A second model read these, and ran none.
 | `schedules_are_valid_repeatable_and_use_every_kind` | It exempts the new fault `bandwidth`, which no schedule draws. | Give that fault a weight. |
 | `transfers_of_format_5_are_recovered_from_their_tails_and_restored_from_their_backup` | Slightly weaker. It finalizes before the recovery, as the manual says. | Assert that the empty node does not join before that. |
 | `register_chains.rs`, the metadata merge, the audit's check of a message | As strict | |
+
+## The second series of changes
+
+A model that wrote none of the changes read those since 3faf27e7, and ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `rack_order.rs` (X23) | It excuses a takeover's uncommitted end. | **Weaker.** A real credit before its debit passes. A rack loss can then overdraw the payee, which the known issues admit and X23 omits. The older excuse is far wider: it covers any replica that *awaits* a holder in the other rack, as fenced replicas do throughout a cut. So that cut's credits go unchecked, except by the scripts of `catch_up.rs`. Excuse only entries appended from a tail. |
+| History checker: late expiry | It omits seconds with reads of at least 200 ms. | **Weaker.** The manual promises one second, without this exception. Groups on healthy nodes are exempt too. Document it, and exempt only the slow nodes' groups. |
+| Reversed credits | This new check exempts `tail_takeover` with restarts. | **It is wider than the known issue.** `varies_settings` and a possible kill suffice, even if no takeover happened. Require a logged takeover. |
+| Bypass without the witness | Bypass epochs count as paired. | **Weaker**, although documented. One log line for several groups exempts all their epochs on that node, as for rejoins. Require `tail_protected`, and limit the exemption to the bypass's duration. |
+| `logged_on_one_copy` | A 0.6.0 forwarder may drop it, and a producer's refusal may have it. | **Slightly weaker.** The first is documented, but any unflagged client decline passes while releases are mixed. Require a failover. The second is undocumented: add it to the API reference. |
+| Consumer start | It may be early by its delay. | **Slightly wider** than the known issue. The restarted nodes need not be the group's replicas, and the clock case needs no reboot. Require both. Skips still fail. |
+| `slow_nodes.rs` | Odd groups accept one copy with a tail. | **Weaker.** An ordinary failover of those groups passes too. Also run the old assertion with `bypass_slow_nodes = false`. No other process test relaxed a `copies` assertion. |
+| `pause_of_all_nodes_during_a_flush*`, `node_that_reports_its_jitter*` | They disable the bypass. | **Slightly weaker.** They omit the default configuration. Count the bypass's register calls separately. |
+| `backup_continues_after_a_trim_past_lost_records*` | The cluster's status decides whether keys are lost. | **Slightly weaker.** A range that status and backup both forget passes, if one seed keeps its own. Derive the expectation from the model. |
+| The pacer's tests | Machine models replace the noise. | **Slightly weaker.** Two models keep the limits, but the third allows 40 ms, the failover threshold. Restore the case of 4 ms noise, with 8 and 30 ms. The starved backlog is four times larger. |
+| The scripts that keep B from the witness | B is cut off until A commits alone. | They are as strict. The assertions are unchanged, and the winner was never promised. |
+| `node_that_reaches_only_its_relay*`, `busy_node_stops_reading*`, `node_probes_the_store*` | A read must succeed in the cut, the deadline fell from 1.6 s to 1 s, and relayed reads must exceed 25 times the direct reads. | They are as strict or stricter. |
+| `relay_confirms_only*` | The 500 ms timer is gone. | It is as strict with `relay_confirms_nothing_once_the_next_record_is_due`. |
+| `follower_adds_no_delay*`, `follower_campaigns_at_the_documented_times` | They follow `is_leader_silent`. | They are as strict. A new test asserts 110 and 175 ms. |
+| `scan_page_ends_early*`, `MIN_FULL_PAGE_RECORD_COUNT` | They expect 4 to 10 pages, and 15,900 records. | They are as strict. The bound of 150 reads remains, and a full page has 15,984 records. |
+| `mark_of_a_new_stream*` | `streams_stay_only_as_long_as_their_marks` replaces it. | It is as strict. The old assertion described a bug. |
+| `controller.slow_node_timeout` in three tests | They shorten it. | They are as strict. A unit test checks the default. |
+
+Every listed row was reached. The other changes to the checkers were not judged.

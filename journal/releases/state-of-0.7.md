@@ -25,7 +25,7 @@ Not run at full size: the floor, a real partition, a rack's power loss, leaders 
 
 | Measure | Now | Target | What stands in the way |
 |---|---|---|---|
-| A slow machine leaves the commit path | [On by default](../protocol/bypass-epochs.md) | Twice the healthy p99 | See that page. The machines of the run at full size had no lasting slowness. |
+| [A slow machine leaves the commit path](../protocol/bypass-epochs.md): p99 of each second from the third on | Slow disks: 4 to 7, and 24 once. Starved CPUs and stalling links: 3 to 8. Healthy: 4 to 7. | Twice the healthy p99 | Met in one run each of 21d3e5c7 on a quiet machine, but not on a busy one. No run had real packet loss. Credits still wait for the slow replica. |
 | Rebuild of 267 GB, from 5.6 GB on 28 machines | 11 minutes, p99 14 to 26 against 6 | 10 minutes, twice | Four sources |
 | [1,000 subscribers; many producers](../node/background-turns.md) | p99 8 to 9; 7 | No delay | |
 | Holds with one deadline | p99 36 to 88 | No delay | Batches of 200 timers. The last charge has no clean run. |
@@ -49,7 +49,15 @@ Three alternating runs of `transfers-full-rate --rate 400000 --duration-s 8`, ea
 | 4fd44c4f | 240,000 to 311,000 | About 370,000 | 8,000 to 129,000 | 5,200 to 6,700 |
 
 The bypasses make no difference, and none started. The loss is in the seconds of the checkpoints, so the larger entries of the ledgers and the disk are the suspects. The wait of credits for their group's next entry is in that range too.
-Neither `transfers-full-rate` nor `authorizations-rack-cut` has run through its faults. The changes to unary calls, to the Rust client and to the WAL's second copy are not built, and the README's table is that of 0.6.0.
+
+Two runs of 21d3e5c7 through their faults, on a quiet machine and without a violation, miss every target. The first of each had much stolen CPU time.
+
+| Workload | p99 healthy | On one copy | In the catch-up | Failed calls |
+|---|---|---|---|---|
+| `transfers-full-rate` | 264, 298 | Timeouts | Timeouts, for 30 s | 1.9 and 0.9 million, of about 7.4 |
+| `authorizations-rack-cut` | 22, 46 | 106, 126 | 187, 156 | 1,345, 0 |
+
+The changes to unary calls, to the Rust client and to the WAL's second copy are not built, and the README's table is that of 0.6.0.
 
 ## 80 TB and the ledger
 
@@ -63,8 +71,8 @@ Neither `transfers-full-rate` nor `authorizations-rack-cut` has run through its 
 
 ## Next steps
 
-1. Remove the regression of saturated transfers, while the format may still change. Then run the two workloads with transfers through their faults.
-2. Diagnose the seeds below. Most are one kind: a small disk that pairs late.
+1. Remove the regression of saturated transfers, while the format may still change. Find why a healthy `transfers-full-rate` has a p99 of 200 at 40% of its saturated rate.
+2. Narrow the checks that [the second reader](../checks/review-of-changed-tests-0.7.md#the-second-series-of-changes) found weaker, first the simulator's check of X23. Then diagnose the seeds below. Most are one kind: a small disk that pairs late.
 3. Model-check the relay's route and its parallel read, and run them beside processes of 0.6.0.
 4. Run `.ci/run --release`, which never has. Format 7 has no fixture. The documents have about 93,000 words, against a limit of 88,000.
 
@@ -74,6 +82,7 @@ Neither `transfers-full-rate` nor `authorizations-rack-cut` has run through its 
 |---|---|
 | A group with a small or full disk pairs after the simulator's bound, in about 60 s. | `--ledgers` 1158, 1929 and 3765; `--transfers` 1961, 20322, 21138, 21301 and 21342, each on its own commit. `retention_frees_two_disks_that_filled_in_turn` failed 13 of 96 seeds. |
 | Failures that did not repeat, and have no diagnosis | Transfer seed 160, `tail_with_the_whole_log_on_a_wiped_node_outlasts_the_survivor`, `new_node_relieves_a_full_node`, and a `Pending` credit in `channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired` |
+| A repair stayed incomplete after both replicas were wiped. | One of 6,000 seeds of `--slow-nodes` |
 | A catch-up never ends below 1 Mbit/s. | `rack_cut_then_rack_loss.py paired` |
 | A holder without replicas stays full of the WAL of deleted tails. | Seed 700380 of 4c4c4bad, with the primary on node 1 |
 | A reverted leader can keep another entry at a committed position. | [From reading](../bugs/deposed-survivor-keeps-reverted-entry.md) |
