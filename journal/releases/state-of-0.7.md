@@ -57,6 +57,13 @@ Two runs of 21d3e5c7 through their faults, on a quiet machine and without a viol
 | `transfers-full-rate` | 264, 298 | Timeouts | Timeouts, for 30 s | 1.9 and 0.9 million, of about 7.4 |
 | `authorizations-rack-cut` | 22, 46 | 106, 126 | 187, 156 | 1,345, 0 |
 
+Three alternating runs of the first 28 s of `transfers-full-rate`, with equal profiles, show that 0.6.0 fails there too. The healthy phase has improved, and the catch-up is worse.
+
+| Commit | Healthy p50, p99 | Failed calls, of 4.6 million | Those with an unknown outcome | Paired after | Bytes per call |
+|---|---|---|---|---|---|
+| 0.6.0 | 23 to 27, 176 to 211 | 294,000, 157,000, 135,000 | 4,684, 20, 38 | 9 to 12 s | About 4,000 |
+| 5e7468b6 | 18 to 21, 116 to 159 | 272,000, 343,000, 176,000 | 36,000, 170,000, 23,000 | 11 to 14 s | About 5,100 |
+
 The changes to unary calls, to the Rust client and to the WAL's second copy are not built, and the README's table is that of 0.6.0.
 
 ## 80 TB and the ledger
