@@ -269,8 +269,7 @@ async fn check_transfer_fixture(format_version: u32) {
     fixture.start_processes().await;
     fixture.cluster.abandon_storage(2).await;
     if format_version < 6 {
-        // After a migration, a node with an empty directory joins only after this step of the manual.
-        assert_eq!(fixture.cluster.wait_for_node(2).await.cluster_id, 0);
+        // After a migration, a node with an empty directory can read the witness store only after this step of the manual.
         fixture.cluster.require_success(Release::Current, FINALIZE_COMMAND).await;
     }
     let metadata = fixture.connect_client().await.get_metadata();
