@@ -8,6 +8,7 @@ use twinlog_consensus::Entry;
 use twinlog_proto::limits::DEFAULT_READ_BYTES;
 use twinlog_proto::v1::{self as api, system_record::Row};
 
+use crate::payment::derive_payment;
 use crate::record::iterate_command_records;
 use crate::{Command, Record, get_command_bytes};
 
@@ -108,9 +109,7 @@ impl KeyHistory {
 
     /// Returns the complete page. The minimum offset must be the start of the retained log.
     pub fn into_reply(mut self, header: api::ReplyHeader) -> api::HistoryReply {
-        for credit in self.changes.iter_mut().flat_map(|change| &mut change.credits) {
-            credit.group.get_or_insert(header.group);
-        }
+        self.changes.iter_mut().for_each(|change| set_credit_groups(change, header.group));
         let Range { start: start_offset, end: end_offset } = self.remaining_offsets;
         let is_last_page = end_offset <= self.min_offset;
         let cursor = api::HistoryCursor { generation: header.generation, start_offset, end_offset };
@@ -120,6 +119,35 @@ impl KeyHistory {
             next_cursor: (!is_last_page).then_some(cursor),
             trimmed: is_last_page && start_offset < self.min_offset,
         }
+    }
+}
+
+/// Returns each record of `command`, which `group` has logged, as a history has it. A system record is in no history,
+/// and is as a read has it.
+pub fn list_changes(command: &Bytes, group: u32) -> Vec<api::Change> {
+    let Ok(Command::Append { header, .. }) = Command::parse(command) else { return Vec::new() };
+    let idempotency_key = command.slice_ref(header.get_reference().unwrap_or_default());
+    let records = Vec::from_iter(iterate_command_records(command, 0));
+    let mut payment = derive_payment(command);
+    let convert_record = |record: &Record| {
+        if record.attributes.is_system {
+            let payment = payment.take_if(|(offset, _)| *offset == record.offset).map(|(_, payment)| payment);
+            return api::Change {
+                record: Some(api::Record { payment, ..record.clone().into() }),
+                ..Default::default()
+            };
+        }
+        let mut change = build_change(&records, record.offset);
+        set_credit_groups(&mut change, group);
+        api::Change { idempotency_key: idempotency_key.clone(), ..change }
+    };
+    records.iter().map(convert_record).collect()
+}
+
+/// Names `group` in the credits of `change` that stay within it.
+fn set_credit_groups(change: &mut api::Change, group: u32) {
+    for credit in &mut change.credits {
+        credit.group.get_or_insert(group);
     }
 }
 

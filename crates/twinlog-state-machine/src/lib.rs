@@ -46,7 +46,7 @@ pub use entry::*;
 pub use extension::{Account, DebitRef, Extension};
 pub use fingerprint::Fingerprint;
 pub use index::*;
-pub use key_history::KeyHistory;
+pub use key_history::{KeyHistory, list_changes};
 pub use leader_state::{LeaderState, LogView};
 pub use ledger::*;
 pub use ledgers::Ledgers;
