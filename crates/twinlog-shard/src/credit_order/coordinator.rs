@@ -75,6 +75,9 @@ struct Round {
     next_poll_at: MonotonicTime,
     /// A failed confirmation repeats the first phase at once only from this time on.
     next_restart_at: MonotonicTime,
+    restart_count: u32,
+    /// The node that has completed the first phase last.
+    last_ready_node_id: NodeId,
 }
 
 #[derive(Default)]
@@ -104,6 +107,8 @@ impl Coordinator {
             straggler_deadline: None,
             next_poll_at: now,
             next_restart_at: now,
+            restart_count: 0,
+            last_ready_node_id: io.node_id,
         });
         round.requested_at = now;
     }
@@ -121,6 +126,8 @@ impl Coordinator {
             round.activity_at = io.now;
         }
         if status.missing_entry_count == 0 && !round.is_confirming && round.complete_phase(sender) {
+            tracing::debug!(node_id = sender.0, "the barrier starts its second phase");
+            round.last_ready_node_id = sender;
             round.start_phase(true, io.now);
         }
     }
@@ -128,6 +135,8 @@ impl Coordinator {
     pub fn handle_confirmation(&mut self, io: &mut BarrierIo, sender: NodeId, id: RoundId, is_unchanged: bool) {
         let Some(round) = self.round.as_mut().filter(|round| round.id == id && round.is_confirming) else { return };
         if !is_unchanged {
+            tracing::debug!(node_id = sender.0, "the barrier repeats its first phase");
+            round.restart_count += 1;
             round.id = io.draw_round_id();
             round.start_phase(false, round.next_restart_at.max(io.now));
             round.next_restart_at = round.next_poll_at + get_poll_interval(io.metadata);
@@ -176,6 +185,12 @@ impl Coordinator {
     fn release_round(&mut self, io: &mut BarrierIo) {
         let Some(round) = self.round.take() else { return };
         io.counters.credit_barriers += 1;
+        tracing::info!(
+            duration_ms = io.now.duration_since(round.started_at).as_millis() as u64,
+            restart_count = round.restart_count,
+            last_ready_node = round.last_ready_node_id.0,
+            "the other rack may apply the credits of the cut"
+        );
         round.nodes.keys().for_each(|node_id| io.send_in_rack(*node_id, RackMessage::Release(round.id)));
     }
 }

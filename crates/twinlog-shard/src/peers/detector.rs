@@ -175,7 +175,7 @@ impl FailureDetector {
 
     pub fn record_connection(&mut self, now: MonotonicTime, config: &ShardConfig) {
         if !self.has_connected {
-            self.history.record_recovery(now);
+            self.history.record_recovery(now, config);
         }
         self.has_connected = true;
         self.has_process_exited = false;
@@ -199,7 +199,7 @@ impl FailureDetector {
         // A disk that fills repeatedly delays the rejoin like any other failure, although it raises no suspicion.
         match (self.report.is_disk_full, report.is_disk_full) {
             (false, true) => self.history.record_failure(now, config),
-            (true, false) => self.history.record_recovery(now),
+            (true, false) => self.history.record_recovery(now, config),
             _ => {}
         }
         if let Some(ping_age) = std::mem::take(&mut self.ping_timer).get_ping_age(now) {
@@ -285,7 +285,7 @@ impl FailureDetector {
         let previous = self.failure.take();
         if !is_suspected {
             previous?;
-            self.history.record_recovery(now);
+            self.history.record_recovery(now, config);
             return Some(FailureChange::Ended);
         }
         if previous.is_none() {
@@ -375,7 +375,7 @@ impl FailureDetector {
     fn update_history(&mut self, now: MonotonicTime, config: &ShardConfig, has_failed: bool) {
         match (std::mem::replace(&mut self.has_failed, has_failed), has_failed) {
             (false, true) if !self.report.is_stopping => self.history.record_failure(now, config),
-            (true, false) => self.history.record_recovery(now),
+            (true, false) => self.history.record_recovery(now, config),
             _ => {}
         }
     }

@@ -15,6 +15,8 @@ const FIRST_REJOIN_DELAY: Duration = Duration::from_millis(250);
 #[derive(Debug, Default)]
 pub(crate) struct FailureHistory {
     recovered_at: MonotonicTime,
+    /// The start of the current failure.
+    failed_at: Option<MonotonicTime>,
     recent_failure_count: u32,
     /// The longest time between a recovery and the next failure, over the last failures that each came within
     /// `max_rejoin_delay`.
@@ -35,6 +37,7 @@ impl FailureHistory {
 
     pub fn record_failure(&mut self, now: MonotonicTime, config: &ShardConfig) {
         self.forget_old_failures(now, config);
+        self.failed_at = Some(now);
         self.recent_failure_count = self.recent_failure_count.saturating_add(1);
         let interval = self.get_time_since_recovery(now);
         if self.recent_failure_count >= 2 && interval < config.max_rejoin_delay {
@@ -42,7 +45,12 @@ impl FailureHistory {
         }
     }
 
-    pub fn record_recovery(&mut self, now: MonotonicTime) {
+    /// A failure that has lasted for `max_rejoin_delay` is an outage, and ends the history. Such failures cause no more fences than
+    /// the longest delay allows, so a delay after one would only prolong the time on one copy.
+    pub fn record_recovery(&mut self, now: MonotonicTime, config: &ShardConfig) {
+        if self.failed_at.take().is_some_and(|time| now >= time + config.max_rejoin_delay) {
+            *self = Self::default();
+        }
         self.recovered_at = now;
     }
 
@@ -75,7 +83,7 @@ mod tests {
             now = now + Duration::from_millis(interval_ms);
             history.record_failure(now, &config);
             now = now + Duration::from_secs(1);
-            history.record_recovery(now);
+            history.record_recovery(now, &config);
             history.get_rejoin_delay(&config).as_millis()
         })
     }
@@ -83,6 +91,17 @@ mod tests {
     #[test]
     fn repeated_failures_double_the_rejoin_delay_until_a_healthy_period() {
         assert_eq!(list_rejoin_delays([5000, 5000, 5000, 5000, 30_000]), [0, 250, 500, 1000, 0]);
+    }
+
+    #[test]
+    fn outage_delays_neither_its_own_rejoin_nor_that_after_the_next_failure() {
+        let (config, mut history) = (ShardConfig::default(), FailureHistory::default());
+        let delays_ms = [(0, 300), (2000, 14_000), (14_900, 15_200), (15_500, 15_800)].map(|(start_ms, end_ms)| {
+            history.record_failure(MonotonicTime(0) + Duration::from_millis(start_ms), &config);
+            history.record_recovery(MonotonicTime(0) + Duration::from_millis(end_ms), &config);
+            history.get_rejoin_delay(&config).as_millis()
+        });
+        assert_eq!(delays_ms, [0, 0, 0, 600]);
     }
 
     #[test]

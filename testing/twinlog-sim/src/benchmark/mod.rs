@@ -33,6 +33,8 @@ const IDLE_DURATION: Duration = Duration::from_millis(1500);
 const WARM_UP_DURATION: Duration = Duration::from_millis(300);
 /// The takeover phase lasts a second, or until this long after the last fence.
 const MIN_SETTLING_DURATION: Duration = Duration::from_millis(500);
+const EARLIER_PAUSE_LEAD: Duration = Duration::from_secs(2);
+const CATCH_UP_PAUSE_DELAY: Duration = Duration::from_millis(50);
 const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -103,6 +105,9 @@ pub struct BenchmarkOptions {
     /// For how long the load runs before the fault. A backlog that is less than half of a memtable is sent as entries
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub healthy_ms: u64,
+    /// The size of a full memtable, in MiB. The default lets 2,000 nodes fit into memory
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u64).range(1..=1024))]
+    pub checkpoint_mb: u64,
     /// For how long the fault continues after the takeover
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(1..))]
     pub one_copy_ms: u64,
@@ -128,6 +133,12 @@ pub struct BenchmarkOptions {
     /// The number of nodes that have no CPU for a third of the time, in intervals of up to 20 ms
     #[arg(long = "starved-nodes", default_value_t = 0)]
     pub starved_node_count: u32,
+    /// For how long four nodes of rack-b, as on one machine, are paused. That ends 2 s before the fault
+    #[arg(long, default_value_t = 0)]
+    pub earlier_pause_ms: u64,
+    /// For how long four nodes of rack-a are paused, from 50 ms after the end of the fault
+    #[arg(long, default_value_t = 0)]
+    pub catch_up_pause_ms: u64,
     /// The typical duration of a loop iteration, and wait of a storage job for a CPU, as on saturated machines
     #[arg(long, default_value_t = 0)]
     pub iteration_us: u64,
@@ -155,10 +166,9 @@ impl BenchmarkOptions {
         };
         let config = SimulationConfig {
             shard: ShardConfig::default(),
-            // The simulated disks are in memory, and 2,000 nodes must fit.
             storage: StorageConfig {
-                memory_budget_bytes: 64 << 20,
-                checkpoint_bytes: 4 << 20,
+                memory_budget_bytes: self.checkpoint_mb << 24,
+                checkpoint_bytes: self.checkpoint_mb << 20,
                 min_wal_file_bytes: 64 << 10,
                 max_wal_file_bytes: 512 << 10,
                 ..StorageConfig::default()
@@ -236,6 +246,11 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
     simulation.benchmark_rate = Some(options.rate.into());
     simulation.schedule(Duration::ZERO, Event::CreateBenchmarkCall);
     simulation.run_for(WARM_UP_DURATION)?;
+    if options.earlier_pause_ms > 0 {
+        let duration = Duration::from_millis(options.earlier_pause_ms);
+        simulation.pause_machine((options.node_count / 2) | 1, duration);
+        simulation.run_for(duration + EARLIER_PAUSE_LEAD.saturating_sub(Duration::from_millis(options.healthy_ms)))?;
+    }
     let healthy = simulation.run_phase(|simulation| simulation.run_for(Duration::from_millis(options.healthy_ms)))?;
 
     let (fault_start_time, failing_node_ids) = (simulation.now, options.list_failing_node_ids());
@@ -269,8 +284,14 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Result<BenchmarkReport, Viol
     let fence_count = simulation.sum_metric("fences_started")?;
     let mut pairing_durations = [Duration::ZERO; 2];
     let catch_up = simulation.run_phase(|simulation| {
+        let mut delay = Duration::ZERO;
+        if options.catch_up_pause_ms > 0 {
+            delay = CATCH_UP_PAUSE_DELAY;
+            simulation.run_for(delay)?;
+            simulation.pause_machine(options.node_count / 8 * 2, Duration::from_millis(options.catch_up_pause_ms));
+        }
         let durations = simulation.run_until_paired()?;
-        pairing_durations = [50, 90].map(|percent| durations[(durations.len() - 1) * percent / 100]);
+        pairing_durations = [50, 90].map(|percent| delay + durations[(durations.len() - 1) * percent / 100]);
         Ok(())
     })?;
     let link_bytes = ["rack_0_link_bytes", "rack_1_link_bytes"].map(|name| simulation.statistics.get_count(name));
@@ -324,6 +345,13 @@ impl Simulation {
         let ((store_counts, busy_time), duration) = (take_usage(self), self.now - start_time);
         let store_utilization = busy_time.div_duration_f64(duration);
         Ok((start_time..self.now, PhaseReport { duration, store_counts, store_utilization, ..PhaseReport::default() }))
+    }
+
+    /// Pauses `first_node_id` and the next three nodes of its rack.
+    fn pause_machine(&mut self, first_node_id: u32, duration: Duration) {
+        for node_id in (first_node_id..self.config.node_count).step_by(2).take(4) {
+            self.inject_fault(Fault::Pause { node_id }, duration);
+        }
     }
 
     fn run_until_paired(&mut self) -> Result<Vec<Duration>, Violation> {

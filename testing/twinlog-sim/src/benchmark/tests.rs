@@ -135,6 +135,15 @@ fn catch_up_fills_a_limited_link_and_keeps_its_commits_fast() {
 }
 
 #[test]
+fn paused_machine_before_a_cut_or_in_its_catch_up_delays_no_rejoin() {
+    let report = run_checked_benchmark(
+        "--nodes 40 --groups 267 --rate 1500 --clients 2 --transfers --skip-checks --one-copy-ms 3500",
+        "--earlier-pause-ms 500 --catch-up-pause-ms 500",
+    );
+    assert!(report.catch_up.duration.as_millis() < 1000);
+}
+
+#[test]
 fn busy_group_on_saturated_machines_catches_up_within_a_second() {
     for load_argument in ["", "--transfers"] {
         let report = run_checked_benchmark(
