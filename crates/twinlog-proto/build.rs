@@ -25,6 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     // Likewise for the appends without a transfer, and the records of users.
     let builder = builder.boxed(".twinlog.v1.AppendRequest.transfer").boxed(".twinlog.v1.Record.system");
     let builder = builder.boxed(".twinlog.v1.ReconcileRequest.correction");
+    let builder = builder.boxed(".twinlog.v1.AppendReply.slow_stages");
     let messages = ["NewRecord.account", "Record.account", "Record.debit", "Record.payment", "Hold.debit"];
     let messages =
         messages.into_iter().chain(["OutboxCredit.debit", "CreditReversal.debit", "CallReply.result.ledgers"]);

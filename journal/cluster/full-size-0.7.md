@@ -120,3 +120,8 @@ What this shows:
 7. The trial balance of a million accounts took 0.9 s after 6.9 million calls.
 
 For the next run: wipe at the start of a run, not at its end, and fetch each rack separately. A run then takes 2.5 to 3.5 minutes.
+
+## Real faults on 40 machines (f531ad97)
+
+**Questions.** One machine cannot lose packets or power. Does the bypass find a machine with real packet loss, a capped disk or a starved CPU?
+Do transfers survive a real partition, and a rack's power loss and return? Each node has a machine with two cores, and the load is 10,000 calls/s.

@@ -25,7 +25,10 @@ mod native {
         cursors::{CommitCursorReply, Cursor, ListCursorsReply},
         ledgers::{Account, Debit, Ledger, Payment, RequestOutcome},
         operation::Operation,
-        replies::{AppendReply, Change, GetReply, HistoryReply, ReadReply, Record, ScanCursor, ScanReply, TrimReply},
+        replies::{
+            AppendReply, Change, GetReply, HistoryReply, ReadReply, Record, ScanCursor, ScanReply, SlowStages,
+            TrimReply,
+        },
         reply_stream::ReplyStream,
         requests::{Condition, NewRecord, Request},
         result_slot::ResultSlot,

@@ -149,7 +149,16 @@ define_reply_class!(AppendReply {
     credit_states: Vec<String>,
     credit_sequences: Vec<u64>,
     tail_protected: bool,
+    slow_stages: Option<Py<SlowStages>>,
 });
+
+define_reply_class!(SlowStages { lookup_us: u32, commit_us: u32, release_us: u32, last_stage: String, node_id: u32 });
+
+fn convert_slow_stages(python: Python<'_>, stages: &api::SlowStages) -> PyResult<Py<SlowStages>> {
+    let api::SlowStages { lookup_us, commit_us, release_us, node_id, .. } = *stages;
+    let last_stage = stages.last_stage().get_short_name().to_owned();
+    Py::new(python, SlowStages { lookup_us, commit_us, release_us, last_stage, node_id })
+}
 
 define_reply_class!(GetReply {
     group: u32,
@@ -252,6 +261,7 @@ pub fn convert_result(
             payer_balance: reply.payer_balance,
             credit_sequences: reply.credit_sequences,
             tail_protected: reply.tail_protected,
+            slow_stages: reply.slow_stages.map(|stages| convert_slow_stages(python, &stages)).transpose()?,
         }
         .into_py_any(python),
         CallResult::Get(api::GetReply { results, end_offset, .. }) => {

@@ -78,13 +78,13 @@ pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
     Account, AccountChange, AccountState, AppendReply, AppendRequest, BalanceChange, Change, ChannelPosition,
-    ClusterMetadata, CommitCursorReply, CommitCursorRequest, Condition, ConsumeReply, ConsumeRequest, Credit,
-    CreditState, Cursor, Debit, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, FailedBalance,
+    ClusterMetadata, CommitCursorReply, CommitCursorRequest, CommitStage, Condition, ConsumeReply, ConsumeRequest,
+    Credit, CreditState, Cursor, Debit, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, FailedBalance,
     GetLeaderReply, GetLeaderRequest, GetReply, GetRequest, GroupPosition, Header, HistoryCursor, HistoryReply,
     HistoryRequest, Hold, KeyResult, LedgersReply, LedgersRequest, ListCreditsReply, ListCreditsRequest,
     ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer, Payment, ReadReply,
     ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RequestOutcome, ScanCursor, ScanReply,
-    ScanRequest, ScanScope, SealReply, SealRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer,
-    TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult, ledgers_request::Change as LedgerChange,
-    system_record::Row as SystemRow, transfer::Funding,
+    ScanRequest, ScanScope, SealReply, SealRequest, SlowStages, StoppedChannel, SubscribeRequest, SystemRecord,
+    Transfer, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
+    ledgers_request::Change as LedgerChange, system_record::Row as SystemRow, transfer::Funding,
 };

@@ -45,6 +45,7 @@ pub use reports::node_health::NodeFault;
 pub use reports::slowness::{SlowStage, Slowness};
 pub use status::cursors::{CursorLag, CursorLags};
 pub use status::holders::find_needed_holder;
+pub use status::rack_outage::RackOutage;
 pub use status::restarts::{plan_restart_waves, select_nodes};
 pub use status::transfers::TransferSummary;
 pub use status::{

@@ -32,6 +32,9 @@ pub struct NodeArguments {
     /// Serve /metrics, /healthz and /readyz at this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
+    /// Serve only /healthz and /readyz at this address, without TLS
+    #[arg(long, value_name = "HOST:PORT")]
+    health_address: Option<String>,
     /// The restart marker, in memory-backed storage [default: a file in /dev/shm]
     #[arg(long, value_name = "FILE")]
     marker_file: Option<PathBuf>,
@@ -82,6 +85,7 @@ impl NodeArguments {
             data_dir: self.data_dir.unwrap_or(config.data_dir),
             client_address: self.client_address.unwrap_or(config.client_address),
             peer_address: self.peer_address.unwrap_or(config.peer_address),
+            health_address: self.health_address.or(config.health_address),
             metrics_address: self.metrics_address.or(config.metrics_address),
             marker_file: self.marker_file.or(config.marker_file),
             fault_file: self.fault_file.or(config.fault_file),

@@ -41,6 +41,8 @@ pub struct NodeConfig {
     pub peer_listen_address: Option<String>,
     /// Where `/metrics`, `/healthz` and `/readyz` are served. Off if unset.
     pub metrics_address: Option<String>,
+    /// Where `/healthz` and `/readyz` are served without TLS. Off if unset.
+    pub health_address: Option<String>,
     /// The restart marker (R10). The default is a file in `/dev/shm`.
     pub marker_file: Option<PathBuf>,
     /// Turns fault injection on.
@@ -85,6 +87,7 @@ impl Default for NodeConfig {
             client_listen_address: None,
             peer_listen_address: None,
             metrics_address: None,
+            health_address: None,
             marker_file: None,
             fault_file: None,
             insecure: false,
@@ -248,7 +251,9 @@ impl NodeConfig {
                 ));
             }
         }
-        for address in [&self.client_listen_address, &self.peer_listen_address, &self.metrics_address] {
+        for address in
+            [&self.client_listen_address, &self.peer_listen_address, &self.metrics_address, &self.health_address]
+        {
             address.as_deref().map(parse_address).transpose().map_err(|error| error.to_string())?;
         }
         Ok(())

@@ -1,10 +1,12 @@
 //! The HTTP endpoints `/metrics`, `/healthz` and `/readyz`. With TLS on, they accept a certificate of any role.
+//! The health port has the last two without TLS, for probes that cannot send a certificate.
 
 use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
     extract::State,
+    middleware::map_response,
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -38,6 +40,20 @@ pub(crate) async fn serve_monitoring(sources: Arc<MonitoringSources>, listener: 
         .route("/healthz", get(serve_health))
         .route("/readyz", get(serve_readiness))
         .with_state(sources);
+    serve_router(router, listener).await
+}
+
+/// Serves the health port until it is dropped. Its callers are anonymous, so a reply has only its status code.
+pub(crate) async fn serve_health_port(sources: Arc<MonitoringSources>, listener: Listener) {
+    let router = Router::new()
+        .route("/healthz", get(serve_health))
+        .route("/readyz", get(serve_readiness))
+        .layer(map_response(async |response: Response| response.status()))
+        .with_state(sources);
+    serve_router(router, listener).await
+}
+
+async fn serve_router(router: Router, listener: Listener) {
     let server = create_grpc_server().accept_http1(true).concurrency_limit_per_connection(1);
     if let Err(error) = server.serve_with_incoming(router, listener.close_silent_connections()).await {
         tracing::error!(%error, "the monitoring server failed");

@@ -19,7 +19,7 @@ use crate::{
     launcher::ShardLauncher,
     metadata::{MetadataCache, MetadataSync, fetch_peer_access_lists, revoke_former_identities},
     metrics::NodeMetrics,
-    monitoring::{MonitoringSources, serve_monitoring},
+    monitoring::{MonitoringSources, serve_health_port, serve_monitoring},
     mount_table::find_path_in_file_system,
     shard_handle::ShardHandle,
     startup::{MountCheck, open_storage},
@@ -37,6 +37,7 @@ pub struct Node {
     metadata: Arc<MetadataCache>,
     shard: Arc<ShardHandle>,
     metrics_address: Option<SocketAddr>,
+    health_address: Option<SocketAddr>,
     shard_task: AbortOnDropHandle<Result<(), NodeError>>,
     server_task: AbortOnDropHandle<Result<(), NodeError>>,
     _auxiliary_tasks: JoinSet<()>,
@@ -136,17 +137,22 @@ impl Node {
             wal_positions,
             client_status_lock: Default::default(),
         };
-        let mut metrics_address = None;
+        let sources = Arc::new(MonitoringSources {
+            catch_up: CatchUpCheck::new(metadata.clone(), status.clone(), network.clone()),
+            status: status.clone(),
+            metrics: metrics.clone(),
+            witness: witness.clone(),
+        });
+        let (mut metrics_address, mut health_address) = (None, None);
         if let Some(address) = &config.metrics_address {
             let listener = network.listen(address, MONITORING_LIMITS).await?;
             metrics_address = Some(listener.get_local_address());
-            let sources = MonitoringSources {
-                catch_up: CatchUpCheck::new(metadata.clone(), status.clone(), network.clone()),
-                status: status.clone(),
-                metrics: metrics.clone(),
-                witness: witness.clone(),
-            };
-            auxiliary_tasks.spawn(serve_monitoring(Arc::new(sources), listener));
+            auxiliary_tasks.spawn(serve_monitoring(sources.clone(), listener));
+        }
+        if let Some(address) = &config.health_address {
+            let listener = Network::default().with_insecure(true).listen(address, MONITORING_LIMITS).await?;
+            health_address = Some(listener.get_local_address());
+            auxiliary_tasks.spawn(serve_health_port(sources, listener));
         }
         tracing::info!(
             node_id = node_id.0,
@@ -199,6 +205,7 @@ impl Node {
             metadata,
             shard,
             metrics_address,
+            health_address,
             _auxiliary_tasks: auxiliary_tasks,
             _client_threads: client_threads,
         })
@@ -212,6 +219,11 @@ impl Node {
     /// Returns the bound address of the monitoring endpoints, if they are on.
     pub fn get_metrics_address(&self) -> Option<SocketAddr> {
         self.metrics_address
+    }
+
+    /// Returns the bound address of the health port, if it is on.
+    pub fn get_health_address(&self) -> Option<SocketAddr> {
+        self.health_address
     }
 
     /// Runs until the node fails, or until `stop` completes and the node has stopped gracefully (R15).

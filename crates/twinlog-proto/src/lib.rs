@@ -15,6 +15,7 @@ mod metadata;
 mod metadata_delta;
 mod requests;
 mod routing;
+mod slow_stages;
 mod transfers;
 mod validation;
 

@@ -206,6 +206,20 @@ class AppendReply:
     credit_sequences: Final[list[int]]
     tail_protected: Final[bool]
     """True if `copies` is 1, and a tail on a third node has what the other replica lacks."""
+    slow_stages: Final[SlowStages | None]
+    """Set if the leader took over 10 ms."""
+
+@final
+class SlowStages:
+    """Where the leader has spent the time of a slow append."""
+
+    lookup_us: Final[int]
+    commit_us: Final[int]
+    release_us: Final[int]
+    last_stage: Final[Literal["UNSPECIFIED", "FLUSH", "PEER", "HOLDER", "WITNESS"]]
+    """The stage that decided `commit_us`."""
+    node_id: Final[int]
+    """The node that ran `last_stage`."""
 
 @final
 class GetReply:

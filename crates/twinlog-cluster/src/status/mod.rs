@@ -2,6 +2,7 @@
 
 pub(crate) mod cursors;
 pub(crate) mod holders;
+pub(crate) mod rack_outage;
 pub(crate) mod restarts;
 pub(crate) mod transfers;
 
@@ -34,6 +35,7 @@ pub struct ClusterStatus {
     pub format_version: u32,
     /// True if every node answers and supports a newer format version than the cluster has.
     pub can_finalize_upgrade: bool,
+    pub rack_outage: Option<rack_outage::RackOutage>,
     pub groups: GroupCounts,
     /// The groups that lack a current copy in one of the racks: all that are not paired, and the colocated ones.
     pub groups_without_rack_redundancy: usize,
@@ -198,6 +200,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
         format_version: find_format_version(metadata, reports),
         can_finalize_upgrade: can_finalize_upgrade(metadata, reports),
         groups: GroupCounts { total: metadata.get_group_count(), ..GroupCounts::default() },
+        rack_outage: None,
         groups_without_rack_redundancy: 0,
         colocated_group_count: 0,
         moving_group_count: 0,
@@ -255,6 +258,7 @@ pub fn summarize_reports(metadata: &ClusterMetadata, reports: &NodeReports) -> C
     }
     status.single_copy_groups.sort_by_key(|group| std::cmp::Reverse(group.exposed_bytes));
     status.cursors = cursor_lags.into_sorted_list();
+    status.rack_outage = rack_outage::find_rack_outage(metadata, reports, &nodes);
     status.nodes = nodes.into_values().collect();
     status.mark_required_holders();
     status

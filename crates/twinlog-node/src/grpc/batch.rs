@@ -51,6 +51,7 @@ use crate::{
 const REPLY_FRAMING_BYTES: usize = 5;
 /// An upper bound on the encoding of the reply to a write, apart from the elements of its repeated fields.
 const WRITE_REPLY_BYTES: usize = 128;
+const SLOW_STAGES_BYTES: usize = 28;
 /// An upper bound on the encoding of one integer.
 const MAX_VARINT_BYTES: usize = 10;
 /// The memory of the futures of one of `indirect_calls`.
@@ -382,7 +383,8 @@ fn estimate_reply_bytes(reply: &CallReply) -> usize {
     match &reply.result {
         Some(CallResult::Append(append)) => {
             let element_count = append.balances.len() + append.credit_states.len() + append.credit_sequences.len();
-            WRITE_REPLY_BYTES + element_count * MAX_VARINT_BYTES
+            let stage_bytes = if append.slow_stages.is_some() { SLOW_STAGES_BYTES } else { 0 };
+            WRITE_REPLY_BYTES + stage_bytes + element_count * MAX_VARINT_BYTES
         }
         _ => REPLY_FRAMING_BYTES + reply.encoded_len(),
     }
@@ -392,7 +394,7 @@ fn estimate_reply_bytes(reply: &CallReply) -> usize {
 mod tests {
     use twinlog_proto::{
         limits::MAX_CREDITS,
-        v1::{AppendReply, CreditState, ReplyHeader},
+        v1::{AppendReply, CommitStage, CreditState, ReplyHeader, SlowStages},
     };
 
     use super::*;
@@ -418,6 +420,13 @@ mod tests {
                 payer_balance: Some(i64::MIN),
                 credit_sequences: vec![u64::MAX; credit_count],
                 tail_protected: true,
+                slow_stages: Some(Box::new(SlowStages {
+                    lookup_us: u32::MAX,
+                    commit_us: u32::MAX,
+                    release_us: u32::MAX,
+                    last_stage: CommitStage::Witness.into(),
+                    node_id: u32::MAX,
+                })),
             };
             let mut batch = BatchReply::default();
             batch.replies.push(CallReply { id: u64::MAX, result: Some(CallResult::Append(append)) });

@@ -29,6 +29,7 @@ pub fn create_config(directory: &Path, node_id: u32, witness_endpoints: Vec<Stri
         // The tests cover both kinds of node.
         client_threads: (node_id % 2) as u8,
         metrics_address: Some("127.0.0.1:0".into()),
+        health_address: Some("127.0.0.1:0".into()),
         witness: WitnessConfig { endpoints: witness_endpoints, ..WitnessConfig::default() },
         ..NodeConfig::default()
     }
@@ -52,6 +53,7 @@ pub async fn wait_until<'a>(description: &str, mut condition: impl FnMut() -> Bo
 pub struct TestNode {
     pub info: NodeInfo,
     pub metrics_address: String,
+    pub health_address: String,
     stop_signal: oneshot::Sender<()>,
     task: JoinHandle<Result<(), NodeError>>,
 }
@@ -63,6 +65,7 @@ impl TestNode {
         Self {
             info: node.get_info(),
             metrics_address: node.get_metrics_address().unwrap().to_string(),
+            health_address: node.get_health_address().unwrap().to_string(),
             stop_signal,
             task: tokio::spawn(node.run_until(async { drop(stop.await) })),
         }

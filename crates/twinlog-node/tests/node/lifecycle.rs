@@ -25,7 +25,11 @@ use twinlog_witness::{Key, MemoryStore, Operation, Witness, WitnessConfig};
 use crate::cluster::{TestCluster, TestNode, create_append, create_config, wait_until};
 
 async fn fetch_http(node: &TestNode, path: &str) -> String {
-    let mut socket = TcpStream::connect(&node.metrics_address).await.unwrap();
+    fetch_page(&node.metrics_address, path).await
+}
+
+async fn fetch_page(address: &str, path: &str) -> String {
+    let mut socket = TcpStream::connect(address).await.unwrap();
     socket
         .write_all(format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").as_bytes())
         .await
@@ -56,6 +60,22 @@ async fn node_is_ready_only_after_cluster_init() {
 }
 
 #[tokio::test]
+async fn health_port_of_a_node_with_tls_needs_no_certificate_and_reveals_only_a_status_code() {
+    let mut cluster = TestCluster::start_uninitialized(2, true).await;
+    let address = cluster.nodes[0].health_address.clone();
+    let assert_status = async |path: &str, expected_status: u16| {
+        let response = fetch_page(&address, path).await;
+        let has_status = response.starts_with(&format!("HTTP/1.1 {expected_status}"));
+        assert!(has_status && response.ends_with("\r\n\r\n"), "{path}: {response}");
+    };
+    for (path, expected_status) in [("/healthz", 200), ("/readyz", 503), ("/metrics", 404), ("/", 404)] {
+        assert_status(path, expected_status).await;
+    }
+    cluster.initialize_metadata().await;
+    assert_status("/readyz", 200).await;
+}
+
+#[tokio::test]
 async fn metrics_count_calls_and_cover_the_alert_rules() {
     let cluster = TestCluster::start(2, false).await;
     let mut client = cluster.nodes[0].create_client();
@@ -71,6 +91,7 @@ async fn metrics_count_calls_and_cover_the_alert_rules() {
     client.commit_cursor(cursor).await.unwrap();
     let metrics = fetch_http(&cluster.nodes[0], "/metrics").await;
     for expected in [
+        "twinlog_node_info{node_id=\"0\",rack=\"rack-0\",release=\"",
         "twinlog_call_duration_seconds_count{method=\"append\"} 1\n",
         "twinlog_call_errors_total{method=\"append\",code=\"INVALID_ARGUMENT\"} 1\n",
         "twinlog_led_groups{state=\"paired\"} 2\n",

@@ -7,6 +7,7 @@ use twinlog_consensus::{LogIndex, MonotonicTime, ReadRound};
 use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as Reply};
 
 use super::{Call, Caller, EntryLocation};
+use crate::stages::CommitInput;
 
 /// The size up to which [`RequestQueues::find_excess_caller`] keeps a single queued call.
 const MAX_KEPT_CALL_BYTES: usize = 4 << 10;
@@ -72,6 +73,7 @@ pub(crate) struct PendingReply {
     pub read_round: Option<ReadRound>,
     pub logged_at: MonotonicTime,
     pub committed_at: MonotonicTime,
+    pub commit_input: CommitInput,
 }
 
 impl PendingReply {

@@ -8,6 +8,7 @@ use super::prefetch::PREFETCH_BATCH_SIZE;
 use crate::interface::{ConnectionKind, LinkId, Output};
 use crate::peers::frame::{Frame, Item};
 use crate::peers::frame_error::FrameError;
+use crate::stages::CommitInput;
 
 impl Shard {
     /// Keeps the connection open. Only a whole frame ends a suspicion.
@@ -44,6 +45,7 @@ impl Shard {
         let (report, item_length) = (frame.report, frame.items.len());
         let Some(sender) = self.context.peers.get_link(node_id).map(|link| link.remote) else { return Ok(()) };
         self.context.clock.record_report(self.context.now, node_id, &report);
+        self.context.stages.slow_writes.set_current_input(CommitInput::Frame(node_id));
         let mut batch = Vec::new();
         while !frame.items.is_empty() {
             batch.reserve(PREFETCH_BATCH_SIZE);

@@ -6,6 +6,7 @@ use twinlog_consensus::{BlockedReason, Context, LogPosition, RecordStamp, Replic
 
 use super::Shard;
 use crate::replica_handle::ReplicaHandle;
+use crate::stages::CommitInput;
 use crate::witness::{RegisterCaller, STARTUP_CHECK_TIMEOUT, WitnessDriver, WitnessEvent, WitnessIo};
 
 impl Shard {
@@ -37,6 +38,7 @@ impl Shard {
     pub(super) fn handle_register_replies(&mut self) {
         self.context.witness.handle_register_timeouts(self.context.now.monotonic);
         while let Some((caller, reply)) = self.context.witness.poll_register_reply() {
+            self.context.stages.slow_writes.set_current_input(CommitInput::WitnessReply);
             match caller {
                 RegisterCaller::Replica(handle, tag) => {
                     if let Some(group) = self.groups.get_by_handle(handle) {
@@ -66,6 +68,7 @@ impl Shard {
         confirm: fn(&mut Replica, &mut Context, LogPosition),
     ) {
         self.context.stages.record_probe_wait(wait_duration);
+        self.context.stages.slow_writes.set_current_input(CommitInput::WitnessReply);
         for (handle, position) in positions {
             if let Some(group) = self.groups.get_by_handle(handle) {
                 group.step_replica(&mut self.context, |replica, step_context| confirm(replica, step_context, position));

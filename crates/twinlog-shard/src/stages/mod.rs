@@ -1,6 +1,7 @@
 //! Measures the stages of a write, so that an operator and the controller can tell what makes it slow.
 
 mod latency;
+mod slow_writes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,10 +10,9 @@ use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId};
 use twinlog_proto::v1 as api;
 
 use self::latency::{LatencyHistogram, SustainedLatency};
+use self::slow_writes::SlowWrites;
+pub(crate) use self::slow_writes::{CommitInput, WriteTimes};
 
-/// A write that takes longer misses the service's target.
-const SLOW_WRITE_DURATION: Duration = Duration::from_millis(10);
-const SLOW_WRITE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// An entry that is not acknowledged within this time was lost, or its recipient has been fenced.
 const REPLICATION_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The replication latency of a peer is unknown once it has been sent no entry for this long.
@@ -28,25 +28,6 @@ const BUSY_WRITTEN_BYTES_PER_SECOND: u64 = 32 << 20;
 const MIN_REPORTED_TICK_DELAY: Duration = Duration::from_millis(5);
 /// Frames report a flush for this long after its end. An idle node would otherwise repeat one slow flush.
 const MAX_REPORTED_FLUSH_AGE: Duration = Duration::from_millis(50);
-
-/// The times at which one write has passed its stages.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct WriteTimes {
-    pub arrived_at: MonotonicTime,
-    /// After the wait for a leader, and the key lookups.
-    pub logged_at: MonotonicTime,
-    pub committed_at: MonotonicTime,
-}
-
-/// The writes since the last log line that took longer than [`SLOW_WRITE_DURATION`], and the slowest of them.
-struct SlowWrites {
-    count: u64,
-    group_id: GroupId,
-    peer: Option<NodeId>,
-    times: WriteTimes,
-    duration: Duration,
-    last_flush: Duration,
-}
 
 /// Times one entry at a time on its way to a peer and back.
 struct ReplicationSampler {
@@ -69,15 +50,13 @@ pub(crate) struct StageMonitor {
     replication: LatencyHistogram,
     probe_waits: LatencyHistogram,
     key_lookups: LatencyHistogram,
-    last_flush: Duration,
     tick_delay: Duration,
     flush_started_at: Option<MonotonicTime>,
     /// The end and the duration of the last flush by the shard's clock, which includes the wake-ups of both threads.
     last_flush_wait: Option<(MonotonicTime, Duration)>,
     flush_latency: SustainedLatency,
     samplers: BTreeMap<NodeId, ReplicationSampler>,
-    slow_writes: Option<SlowWrites>,
-    next_log_at: MonotonicTime,
+    pub slow_writes: SlowWrites,
     last_totals: Option<(MonotonicTime, WorkTotals)>,
     load: api::NodeLoad,
 }
@@ -92,7 +71,6 @@ impl StageMonitor {
     }
 
     pub fn record_flush(&mut self, now: MonotonicTime, duration: Duration) {
-        self.last_flush = duration;
         self.last_flush_wait = self.flush_started_at.take().map(|start_time| (now, now.duration_since(start_time)));
         self.flushes.record_sample(duration);
         self.flush_latency.record_sample(now, duration);
@@ -143,26 +121,8 @@ impl StageMonitor {
         }
     }
 
-    /// Records a write whose reply leaves now.
-    pub fn record_write(&mut self, now: MonotonicTime, group_id: GroupId, peer: Option<NodeId>, times: WriteTimes) {
-        let duration = now.duration_since(times.arrived_at);
-        if duration <= SLOW_WRITE_DURATION {
-            return;
-        }
-        let count = self.slow_writes.as_ref().map_or(0, |writes| writes.count) + 1;
-        match &mut self.slow_writes {
-            Some(writes) if writes.duration >= duration => writes.count = count,
-            writes => {
-                *writes = Some(SlowWrites { count, group_id, peer, times, duration, last_flush: self.last_flush })
-            }
-        }
-    }
-
     pub fn handle_tick(&mut self, now: MonotonicTime, totals: WorkTotals) {
-        if let Some(writes) = self.slow_writes.take_if(|_| now >= self.next_log_at) {
-            self.next_log_at = now + SLOW_WRITE_LOG_INTERVAL;
-            log_slow_writes(&writes);
-        }
+        self.slow_writes.log_if_due(now);
         let (previous_time, previous_totals) = *self.last_totals.get_or_insert((now, totals));
         let elapsed = now.duration_since(previous_time);
         if elapsed < RATE_INTERVAL {
@@ -194,22 +154,6 @@ impl StageMonitor {
             peer.sustained_replication_us = sampler.and_then(|sampler| sampler.latency.get_microseconds());
         }
     }
-}
-
-fn log_slow_writes(writes: &SlowWrites) {
-    let WriteTimes { arrived_at, logged_at, committed_at } = writes.times;
-    let replied_at = arrived_at + writes.duration;
-    tracing::info!(
-        count = writes.count,
-        group = writes.group_id.0,
-        peer = writes.peer.map(|node_id| node_id.0),
-        total_us = writes.duration.as_micros() as u64,
-        lookup_us = logged_at.duration_since(arrived_at).as_micros() as u64,
-        commit_us = committed_at.duration_since(logged_at).as_micros() as u64,
-        last_flush_us = writes.last_flush.as_micros() as u64,
-        release_us = replied_at.duration_since(committed_at).as_micros() as u64,
-        "writes took over {SLOW_WRITE_DURATION:?}; these are the stages of the slowest"
-    );
 }
 
 #[cfg(test)]

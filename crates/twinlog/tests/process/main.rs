@@ -9,6 +9,7 @@ mod dump;
 mod event_log;
 mod failed_nodes;
 mod faults;
+mod observability;
 mod restore;
 mod rollbacks;
 mod slow_nodes;

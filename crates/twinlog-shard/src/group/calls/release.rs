@@ -10,7 +10,7 @@ use twinlog_proto::v1::call_reply::Result as Reply;
 use crate::calls::{Caller, EntryLocation, Expiry, PendingReply, ReplicationState};
 use crate::context::ShardContext;
 use crate::group::Group;
-use crate::stages::WriteTimes;
+use crate::stages::{CommitInput, WriteTimes};
 
 /// How long held replies wait for R7's write, after a move beyond four round trips. It outlasts an election in the store.
 const MOVE_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -104,6 +104,7 @@ impl Group {
             read_round,
             logged_at: now,
             committed_at: now,
+            commit_input: CommitInput::Other,
         };
         if required_index <= self.replica.get_commit_index() {
             self.release_or_hold(context, pending, replication);
@@ -123,6 +124,7 @@ impl Group {
         let replication = ReplicationState { two_copy_index, ..self.get_replication_state(context) };
         while let Some(mut pending) = self.calls.pop_committed_reply(commit_index) {
             pending.committed_at = context.now.monotonic;
+            pending.commit_input = context.stages.slow_writes.get_current_input();
             self.release_or_hold(context, pending, replication);
         }
     }
@@ -167,10 +169,15 @@ impl Group {
         {
             (error.logged, error.logged_on_one_copy) = (false, true);
         }
-        let PendingReply { caller, logged_at, committed_at, .. } = pending;
-        let now = context.now.monotonic;
-        let times = WriteTimes { arrived_at: caller.arrived_at, logged_at, committed_at };
-        context.stages.record_write(now, self.id, self.replica.get_peer().map(|peer| peer.node_id), times);
+        let PendingReply { caller, logged_at, committed_at, commit_input, .. } = pending;
+        let times = WriteTimes { arrived_at: caller.arrived_at, logged_at, committed_at, commit_input };
+        let peer = self.replica.get_peer().map(|peer| peer.node_id);
+        if let Some(stages) = times.find_slow_stages(context.now.monotonic, context.get_node_id(), peer) {
+            context.stages.slow_writes.record_write(self.id, stages);
+            if let Reply::Append(reply) = &mut pending.reply {
+                reply.slow_stages = Some(Box::new(stages));
+            }
+        }
         match pending.reply {
             Reply::Append(reply) if !reply.credit_states.is_empty() => self.reply_after_credits(context, caller, reply),
             reply => context.send_reply(caller, reply),

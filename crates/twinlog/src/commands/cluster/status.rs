@@ -170,6 +170,9 @@ fn print_transfers(ClusterStatus { transfers, groups, .. }: &ClusterStatus, row_
 
 fn print_status(status: &ClusterStatus, row_limit: usize) -> anyhow::Result<()> {
     let GroupCounts { total, paired, bypassing, solo, catching_up, unavailable } = status.groups;
+    if let Some(outage) = &status.rack_outage {
+        print_line(outage)?;
+    }
     let reachable_count = status.nodes.iter().filter(|node| node.is_reachable).count();
     print_line(format_args!(
         "cluster {}, metadata version {}\n\

@@ -235,6 +235,18 @@ pub(super) fn format_reply_note(reply: &AppendReply) -> String {
     format!("{protection}{}", if reply.deduplicated { " (the result of an earlier attempt)" } else { "" })
 }
 
+pub(super) fn convert_slow_stages_to_json(reply: &AppendReply) -> Option<serde_json::Value> {
+    reply.slow_stages.as_ref().map(|stages| {
+        json!({
+            "lookup_us": stages.lookup_us,
+            "commit_us": stages.commit_us,
+            "release_us": stages.release_us,
+            "last_stage": stages.last_stage().get_short_name().to_lowercase(),
+            "node_id": stages.node_id,
+        })
+    })
+}
+
 fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
     let header = reply.header.unwrap_or_default();
     let AppendReply { first_offset, copies, deduplicated, .. } = *reply;
@@ -243,6 +255,7 @@ fn print_reply(reply: &AppendReply, is_json: bool) -> anyhow::Result<()> {
             "first_offset": first_offset,
             "copies": copies,
             "tail_protected": reply.tail_protected,
+            "slow_stages": convert_slow_stages_to_json(reply),
             "balances": reply.balances,
             "deduplicated": deduplicated,
         });

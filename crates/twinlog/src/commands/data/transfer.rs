@@ -182,6 +182,7 @@ pub async fn print_reply(
             "first_offset": first_offset,
             "copies": copies,
             "tail_protected": reply.tail_protected,
+            "slow_stages": super::append::convert_slow_stages_to_json(reply),
             "payer_balance": payer_balance,
             "credits": Vec::from_iter(credits),
             "deduplicated": deduplicated,
