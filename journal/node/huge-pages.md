@@ -52,8 +52,8 @@ On a quiet machine at `f765487`, peak-payments.toml for 10 s shows a small gain 
 | Off (890) | 3.9, 3.8, 3.7 | 8.5, 8.2, 8.0 | 7.3, 7.1, 7.0 | 37.3 to 37.7 | 365 to 382 |
 | On (900) | 3.6, 3.6, 3.3 | 7.9, 7.5, 7.8 | 6.6, 6.3, 5.9 | 37.3 to 37.5 | 626 to 629 |
 
-- It starts only once a node has 64 MiB and grows by 8 MiB/s, so 600 lightly loaded nodes still fit on one machine.
-  One step of 2 MiB used to suffice, and nearly idle nodes of a cluster of 1,950 then held up to 640 MB. So the growth must now last for three checks. Whether the population
-  caused the pauses of 0.2 to 1.1 s that those machines had is not known, and the new rule has not run there.
+- It starts only once a node appends 15,000 entries/s for a second, so 600 lightly loaded nodes still fit on one machine. Two earlier rules used the heap's growth, and both were wrong.
+  With one step of 2 MiB, nearly idle nodes of a cluster of 1,950 held up to 640 MB. With 8 MiB/s in three checks, 38 of 40 nodes on separate machines populated their heaps at 500 calls/s each,
+  105 to 155 s into the run, for 1 to 2.4 s of kernel time. Their p99 did not show it, with a core to spare. Four nodes that do so together on four cores are the suspect for the machines that were silent at full size.
 - Each page is advised as huge only while it is populated. Otherwise the shard would take a huge fault after a purge.
 - `MADV_COLLAPSE` would need no memory in advance. It was not tried, because it blocks accesses to a page while it copies it.

@@ -36,6 +36,7 @@ pub struct Node {
     status: Arc<StatusReporter>,
     metadata: Arc<MetadataCache>,
     shard: Arc<ShardHandle>,
+    metrics: Arc<NodeMetrics>,
     metrics_address: Option<SocketAddr>,
     health_address: Option<SocketAddr>,
     shard_task: AbortOnDropHandle<Result<(), NodeError>>,
@@ -182,7 +183,7 @@ impl Node {
             sync,
             channels,
             channel_transport: backend.channel_transport.clone(),
-            metrics,
+            metrics: metrics.clone(),
             status: status.clone(),
             witness,
             network,
@@ -204,6 +205,7 @@ impl Node {
             status,
             metadata,
             shard,
+            metrics,
             metrics_address,
             health_address,
             _auxiliary_tasks: auxiliary_tasks,
@@ -219,6 +221,12 @@ impl Node {
     /// Returns the bound address of the monitoring endpoints, if they are on.
     pub fn get_metrics_address(&self) -> Option<SocketAddr> {
         self.metrics_address
+    }
+
+    /// Returns a function with which any thread can read how many entries the node has appended since its start.
+    pub fn create_entry_counter(&self) -> impl Fn() -> u64 + Send + use<> {
+        let metrics = self.metrics.clone();
+        move || metrics.get_appended_entry_count()
     }
 
     /// Returns the bound address of the health port, if it is on.

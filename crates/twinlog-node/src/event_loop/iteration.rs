@@ -107,7 +107,7 @@ impl EventLoop {
         outputs.drain(..).try_for_each(|output| self.perform_output(output))?;
         self.io.channels.set_taking_over(self.shard.is_taking_over());
 
-        self.io.metrics.record_iteration(start_time.elapsed());
+        self.io.metrics.record_iteration(start_time.elapsed(), self.shard.get_storage().get_appended_entry_count());
         self.outputs = outputs;
         if self.shard.has_transfers() {
             self.io.metadata.set_has_transfers();
