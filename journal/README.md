@@ -50,6 +50,7 @@ One file for each design decision, with the options that were tried and their fi
 - [The cost of a call in the front end, and its behaviour under overload](node/front-end.md)
 - [A saturated group beside others](node/group-isolation.md)
 - [Huge pages](node/huge-pages.md)
+- [What an operator sees of a fault](node/observability.md)
 - [One memory budget](node/memory-budget.md)
 - [The cost of a write in the node](node/node-speed.md)
 - [Owners for the node's state](node/node-structure.md)

@@ -125,3 +125,21 @@ For the next run: wipe at the start of a run, not at its end, and fetch each rac
 
 **Questions.** One machine cannot lose packets or power. Does the bypass find a machine with real packet loss, a capped disk or a starved CPU?
 Do transfers survive a real partition, and a rack's power loss and return? Each node has a machine with two cores, and the load is 10,000 calls/s.
+
+Each fault hit one machine of each rack for 15 s, under payments and transfers. The healthy p99 was 7 to 8, and the history had no violation.
+
+| Fault | p99 of each second |
+|---|---|
+| 1% packet loss | 7 to 8 |
+| 5% | 9 to 51 |
+| 20% | 122, 65, then 9 to 13, and 56 once |
+| A delay of 20 to 40 ms | 80, 85, then 8 to 11 |
+| A disk of 100 operations/s | **75 to 97 throughout** |
+| Eight busy loops on the two cores | 47, 36, then 10 to 21 |
+
+With transfers and holds, a real partition stalled writes for 140 ms. p50 and p99 went from 3.5 and 8.4 to 6.3 and 17, and all groups paired 0.9 s after the heal.
+Then the leaders' rack was partitioned from everything, lost power, and returned after 20 s. All paired within a second, without a violation.
+But 8% of the calls failed during that outage. The partition reached two leading nodes last, so they had fenced their peers and committed alone before they lost the witness.
+Their groups rightly waited for them. Any outage that takes a rack's link 50 ms before its path to the witness does that.
+
+The run also showed [that lightly loaded nodes populate huge pages](../node/huge-pages.md#populating-ahead-of-use).

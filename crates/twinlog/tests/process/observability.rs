@@ -7,11 +7,18 @@ use twinlog_tools::local::ClusterSetup;
 
 use crate::support::{CONDITION_TIMEOUT, TestCluster, create_options};
 
-const DELAY: Duration = Duration::from_millis(700);
+/// A leader replaces a holder that takes much longer.
+const DELAY: Duration = Duration::from_millis(40);
 
 /// The timeouts keep a delayed node from counting as a failed one.
 async fn start_cluster_with_long_timeouts() -> TestCluster {
-    let settings = ["fence_timeout=4s", "campaign_timeout=8s", "disk_stall_timeout=10s", "bypass_slow_nodes=false"];
+    let settings = [
+        "fence_timeout=4s",
+        "campaign_timeout=8s",
+        "disk_stall_timeout=10s",
+        "link_timeout=30s",
+        "bypass_slow_nodes=false",
+    ];
     let node_settings = settings.map(|setting| format!("shard.{setting}")).into();
     TestCluster::start_with_options(&create_options(4, 1, ClusterSetup { node_settings, ..Default::default() })).await
 }
@@ -20,10 +27,19 @@ fn create_append() -> AppendRequest {
     AppendRequest { group: Some(0), ..AppendRequest::new([NewRecord::put("key", "1")]) }
 }
 
-async fn assert_slow_stage(client: &Client, expected_stage: CommitStage, expected_node_id: u32) {
-    let stages = client.append(create_append()).await.unwrap().slow_stages.expect("the append was delayed");
-    assert_eq!((stages.last_stage(), stages.node_id), (expected_stage, expected_node_id), "{stages:?}");
-    assert!(u128::from(stages.commit_us) >= DELAY.as_micros(), "{stages:?}");
+/// Repeats an append until the delay of `expected_stage` decides it, which another stage of a busy machine can prevent.
+async fn wait_for_slow_stage(client: &Client, expected_stage: CommitStage, expected_node_id: u32) {
+    let repeat_append = async {
+        loop {
+            let stages = client.append(create_append()).await.unwrap().slow_stages.unwrap_or_default();
+            if (stages.last_stage(), stages.node_id) == (expected_stage, expected_node_id) {
+                return assert!(u128::from(stages.commit_us) >= DELAY.as_micros(), "{stages:?}");
+            }
+        }
+    };
+    tokio::time::timeout(CONDITION_TIMEOUT, repeat_append)
+        .await
+        .unwrap_or_else(|_| panic!("no reply named {expected_stage:?}"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -39,7 +55,7 @@ async fn reply_names_the_replica_with_the_slow_disk() {
         let group = &status.available_groups[0];
         let node_id = *group.node_ids.iter().find(|node_id| (**node_id == group.leader_node_id) == is_leader).unwrap();
         cluster.inject(&format!("slow_disk --target node:{node_id} --delay-ms {}", DELAY.as_millis())).await;
-        assert_slow_stage(&client, expected_stage, node_id).await;
+        wait_for_slow_stage(&client, expected_stage, node_id).await;
     }
 }
 
@@ -62,7 +78,7 @@ async fn reply_on_one_copy_names_the_slow_holder_or_the_witness() {
             cluster.inject(&format!("witness_delay --delay-ms {delay_ms}")).await;
             group.leader_node_id
         };
-        assert_slow_stage(&client, expected_stage, node_id).await;
+        wait_for_slow_stage(&client, expected_stage, node_id).await;
     }
 }
 
