@@ -53,7 +53,7 @@ In 600 schedules this accepted 561 unavailable groups and 1,695 lost single-copy
 
 Promise 4 and "an acknowledgement means flushed" can be checked from outside only if the fault was certainly in effect
 for the whole call. So each process confirms a fault file before the interval starts, and the interval ends before the
-first step of the heal. These checks found the first bug in bugs/twinlog-harness.md.
+first step of the heal. These checks found the first bug in bugs/testing/twinlog-harness.md.
 
 ## Several clocks
 

@@ -21,6 +21,6 @@ root. The injection must not change the latency of a healthy link.
   etcd, so members dial from 127.0.0.2 instead.
 - The first version bound that address with port 0, which reserves an ephemeral port for all destinations. Unrelated
   `connect` calls on the machine then failed with EADDRNOTAVAIL, probably because the reconnect livelock of
-  [bugs/twinlog-node.md](../bugs/twinlog-node.md) used up the ports. `IP_BIND_ADDRESS_NO_PORT` defers the choice of the port.
+  [bugs/overload/twinlog-node.md](../bugs/overload/twinlog-node.md) used up the ports. `IP_BIND_ADDRESS_NO_PORT` defers the choice of the port.
 
 Unlike a real cut, an injected one does not hide the reset when the dialing process is killed, and has no retransmission backoff.

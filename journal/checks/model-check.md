@@ -25,7 +25,7 @@ every property.
 
 The guess was that the safety properties would. They found three small ones, about reported indexes and a retired
 replica. The other twelve were stalls, which the liveness check at the end of each random walk found, some only after
-hundreds of thousands of walks ([bugs/twinlog-consensus.md](../bugs/twinlog-consensus.md)). Without per-group heartbeats nothing
+hundreds of thousands of walks ([bugs/failover/twinlog-consensus.md](../bugs/failover/twinlog-consensus.md)). Without per-group heartbeats nothing
 repeats a missed message, so each such gap is permanent. The exhaustive scenarios came later and found nothing new.
 
 The liveness check had a blind spot: it discarded writes whose caller had given up. The simulation of whole clusters

@@ -29,7 +29,7 @@ Each scenario ran once, with 3,000 to 10,000 calls, on the binary before the fix
 ## Defects in the simulator
 
 - A resent `Reconcile` conflicted with its own first attempt. Until the commit, it now gets the same reply. Later it still conflicts, and the command plans again.
-- **A [delayed repair created money](../bugs/delayed-repair-replays-lost-debit.md).** Reading the code found that.
+- **A [delayed repair created money](../bugs/transfers/delayed-repair-replays-lost-debit.md).** Reading the code found that.
 
 ## Full disks
 

@@ -32,9 +32,9 @@ The check requires each acknowledged payment once at its offset, no reply older 
 |---|---|---|
 | No single fault in a cut loses a write or gives a stale read | Survivor or holder killed, rebooted, stopped, paused, cut from nodes, witness or both, full, wiped, restored or cloned with and without its marker, or with a corrupt WAL record | Held |
 | A protected write survives the survivor's disk | A wipe after restarts, restores and corruption of either node, also with tail files | Held |
-| The same | A wipe, and then a full disk of the holder | **118 payments lost**, [fixed](../bugs/holder-trims-only-copy.md) |
+| The same | A wipe, and then a full disk of the holder | **118 payments lost**, [fixed](../bugs/tails/holder-trims-only-copy.md) |
 | A lossless plan is lossless | Survivor wiped, or paused, killed or rebooted and back later | Held |
-| A complete tail needs no forced recovery | Holder killed or wiped, the next one filled, survivor wiped | **Broken**, [fixed](../bugs/fenced-peer-checks-former-holder.md) |
+| A complete tail needs no forced recovery | Holder killed or wiped, the next one filled, survivor wiped | **Broken**, [fixed](../bugs/tails/fenced-peer-checks-former-holder.md) |
 | A restored survivor repairs itself | With and without its marker | Held |
 | The peer takes over by default only without a write, and otherwise with `shard.tail_takeover` | Survivor killed, paused, isolated or wiped | Held. The time was not measured. |
 | T9 shows a copy of the holder from before the first command | Holder restored with its marker beside a dead survivor, or cloned | No takeover. In 3 runs the clone was seen to reach the peers. |

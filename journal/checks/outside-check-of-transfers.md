@@ -33,7 +33,7 @@ After the last fix, 18 runs of 15 scenarios had no violation. Three of those sce
 
 | Defect | Fix |
 |---|---|
-| The repair of a stopped channel [lost credits](../bugs/reconciliation-drops-credits.md). | `Reconcile` drops nothing. |
+| The repair of a stopped channel [lost credits](../bugs/recovery/reconciliation-drops-credits.md). | `Reconcile` drops nothing. |
 | The export of a trimmed group omitted open holds and pending credits, so an import did not refuse it. | It has them. |
 | After the clocks of both racks were a year ahead for 3 s, `Seal` rejected the time of every snapshot. | Its limit depends on no clock. |
 | With `tail_disk_percent = 0`, a new tail released credits just before it dropped their debits. | Such a tail protects nothing. |

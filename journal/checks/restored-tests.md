@@ -6,7 +6,7 @@ Most had been changed after a failure. Each is restored, or the table says why i
 |---|---|---|
 | The simulator did not compile its restore, and its replay accepted later trims | It restores into a second cluster, and compares exactly | Found several bugs of snapshots |
 | The checker of holds had no lower bound | No hold may expire over 50 ms early | Passes |
-| The simulated operator deleted the backup's cursors on a full disk | The random seeds still do. `retention_frees_full_disks_beside_a_running_backup` does not. | [Found a deadlock](../bugs/backup-cursor-blocks-catch-up.md) |
+| The simulated operator deleted the backup's cursors on a full disk | The random seeds still do. `retention_frees_full_disks_beside_a_running_backup` does not. | [Found a deadlock](../bugs/retention/backup-cursor-blocks-catch-up.md) |
 | Any trim excused an incomplete repair, which skipped the trial balance | The trim must take a record of the channel, or follow the loss. The trial balance must equal the remainder of those channels. | Passes. A first rule without the second case failed 3 of 1,500 seeds, in which no repair can know what a trim took. |
 | `lost_rack` paired all groups first, and had no power loss | A second schedule has both, and a colocated pair loses power | Pass |
 | The rack cut with transfers went from 6 to 18 groups, and from 4 seeds to 2 | Both forms | Pass |

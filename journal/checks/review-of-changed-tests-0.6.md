@@ -11,7 +11,7 @@ client test. The runs used a release build of 55757431, or for later changes a d
 | A cut loses the debits | `transfers_under_faults`, `restore_under_faults` | No. From ffce2650 credits wait in that cut, so no credit was reversed: **restored** with `confine_debits_to_rack_a`. The loss of a rack without a cut was gone: **restored** as `lose_rack_without_cut`. | Both defaults and controls, both new scenarios, `lose_rack_twice` and `repeat_calls_before_repair` pass. The repairs reverse 353 to 604 credits. |
 | Both nodes lose the witness | `removal_deletes_conflicting_replica` | From 21d5071b it stopped before its trigger: **restored**, with nodes 2 and 3 down | Both forms pass, and reach the conflict |
 | Rewrites its first key | `backup_stalls_after_lost_entries` | Needed after the corruption, but not in the control: **restored** there | Both forms pass |
-| Expects `DISK_FULL` | `witness_outage_fills_disks` | **Weaker** in availability, since the trim that it required [lost records](../bugs/filling-disk-trims-by-old-limit.md) | No |
+| Expects `DISK_FULL` | `witness_outage_fills_disks` | **Weaker** in availability, since the trim that it required [lost records](../bugs/retention/filling-disk-trims-by-old-limit.md) | No |
 | Had 30 s per step and 300 s in all | `retention_frees_full_disks_beside_a_running_backup` | Yes, since f4cff8d2. The test equals its first form again, with 30 s in all. | No |
 | Counts half of the WAL, with 40 boot IDs | `trim_makes_room_on_a_full_disk`, `tails_give_up_their_space_on_a_full_disk` | See [the second review](#second-review). | No |
 | Expects the new behaviour | `client_network_lost_with_two_nodes`, `storm_discards_successful_fences`, `histories_and_grants_under_faults`, `flipped_bit_in_snapshot_offer`, the simulator's model of holds, the golden bytes of time marks | Yes | The first fails on 0.5.0. The flipped bit fails a checksum. |
@@ -40,10 +40,10 @@ It ran no Rust or client test, and each script once on a release build of 6f36d5
 | 4d68f534, 1af2d6fe | `transfers_under_faults`, `restore_under_faults` | Yes. `lose_rack_without_cut` has the faults of 0.5.0, and the old `mixed snapshot` presumed a loss. Only `lose_rack_without_repair` asserts a reversal, so the other scenarios can lose their trigger unnoticed again. | `lose_rack_while_node_is_down` and the default restore pass, and reverse 571 and 582 credits. `lose_rack_without_cut` of the first passes, and reverses none. |
 | 6ffcf376 | `removal_deletes_conflicting_replica` | Yes. Only the setup changes. | Both forms pass |
 | 067375c4 | The permits of the process tests | Yes. No assertion or timeout changes, and more clusters can run at once. | No |
-| 3d575934 | `late_start_is_found_across_a_step_of_the_clocks_and_a_reboot` | The paired cases are unchanged. The solo case rejects a skip, but is **weaker** than the deleted test: it accepts a start that is one payment, or 6 s, early, where that test required the step to the second. That is the [open early start](../bugs/late-consumer-start-replays-records-after-reboot.md). | No |
+| 3d575934 | `late_start_is_found_across_a_step_of_the_clocks_and_a_reboot` | The paired cases are unchanged. The solo case rejects a skip, but is **weaker** than the deleted test: it accepts a start that is one payment, or 6 s, early, where that test required the step to the second. That is the [open early start](../bugs/consumers/late-consumer-start-replays-records-after-reboot.md). | No |
 | 48b2da36 | `quiet_group_stops_catch_up_in_steps` | **Weaker**: its steps are the same, but as an expected race it passes with either result. It failed 6 of 13 runs on a busy machine, and the stall is not diagnosed. A Rust test covers the fixed part. | No |
 | 48b2da36, 4c847c0e | `repair_cursor_blocks_catch_up*`, `holder_restart_loses_tail_on_return` | Stricter: they must now pass. | The two of the repair cursor pass |
-| 93046067 | `restart_of_any_one_process_keeps_a_majority_of_the_boot_ids`, `node_restarts_alone_only_while_a_majority_of_the_store_has_kept_running`, `restart_of_the_service_changes_its_term`, `cas_election_stops_restarted_survivor` | The old tests were wrong: they required a rule that [lost a write](../bugs/resumed-cas-process-elects-fenced-replica.md). The first two are deleted, and the third keeps its assertion on the term. The script is an expected failure again, and so **weaker** in availability. | No |
+| 93046067 | `restart_of_any_one_process_keeps_a_majority_of_the_boot_ids`, `node_restarts_alone_only_while_a_majority_of_the_store_has_kept_running`, `restart_of_the_service_changes_its_term`, `cas_election_stops_restarted_survivor` | The old tests were wrong: they required a rule that [lost a write](../bugs/rollback/resumed-cas-process-elects-fenced-replica.md). The first two are deleted, and the third keeps its assertion on the term. The script is an expected failure again, and so **weaker** in availability. | No |
 | 93046067 | `other_nodes_show_the_copies_of_a_pair_from_during_a_witness_outage` | Yes, with two more cases. Its later writes accept either leader, which the final assertion already did. | No |
 | 4e050be5, 66125e6f, be59b3a6 | A test of producer IDs, one of Python's iterators, and two scripts of rollbacks | Yes. They only add cases, or a switch for another script. | No |
 | d947917c | The fixtures of format version 6 | Not read, since they are archives. That version is unreleased, and the older fixtures are unchanged. | No |

@@ -28,10 +28,10 @@ other failures were of liveness, or mistakes in the checker's rule for which gro
 
 | Found | Where it is recorded |
 |---|---|
-| A get mixed two generations. Calls that waited for the disk had no timeout. Bulk transfers repeated for ever. | [bugs/twinlog-shard.md](../bugs/twinlog-shard.md) |
-| A survivor never saw its own late fence after a reboot. | [bugs/twinlog-consensus.md](../bugs/twinlog-consensus.md) |
-| The repair of a survivor and the catch-up of its peer waited for each other. A long queue of key reads never drained. | [bugs/twinlog-storage.md](../bugs/twinlog-storage.md) |
-| Three dead ends in forced recovery and moves. | [bugs/twinlog-cluster.md](../bugs/twinlog-cluster.md) |
+| A get mixed two generations. Calls that waited for the disk had no timeout. Bulk transfers repeated for ever. | [bugs/failover/twinlog-shard.md](../bugs/failover/twinlog-shard.md) |
+| A survivor never saw its own late fence after a reboot. | [bugs/failover/twinlog-consensus.md](../bugs/failover/twinlog-consensus.md) |
+| The repair of a survivor and the catch-up of its peer waited for each other. A long queue of key reads never drained. | [bugs/overload/twinlog-storage.md](../bugs/overload/twinlog-storage.md) |
+| Three dead ends in forced recovery and moves. | [bugs/membership/twinlog-cluster.md](../bugs/membership/twinlog-cluster.md) |
 
 ## Wrong guesses
 

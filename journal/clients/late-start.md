@@ -4,7 +4,7 @@
 
 A consumer with `last_records` needs the end that a group had at the consumer's start. If the first status comes late, it knows only its delay. It subtracted that from the leader's
 time, and each case in which that time had jumped got a rule: the replica's own samples, the steps in the time marks, the bounds for future timestamps. Testers kept finding jumps that no rule saw:
-one that was not logged yet, one that no second rack had confirmed, and one [during a reboot](../bugs/late-consumer-start-skips-records-after-reboot-of-both.md).
+one that was not logged yet, one that no second rack had confirmed, and one [during a reboot](../bugs/consumers/late-consumer-start-skips-records-after-reboot-of-both.md).
 
 ## Options
 

@@ -2,13 +2,13 @@
 
 ## Problem
 
-`credits-repair` [kept a small replica from catching up](../bugs/repair-cursor-blocks-catch-up.md), and waited for that catch-up.
+`credits-repair` [kept a small replica from catching up](../bugs/transfers/repair-cursor-blocks-catch-up.md), and waited for that catch-up.
 
 ## Options
 
 | Option | Assessment |
 |---|---|
-| No cursor for a tail in the other rack | Built, [created money](../bugs/tail-leaves-other-rack-without-repair-cursor.md), and was reverted. |
+| No cursor for a tail in the other rack | Built, [created money](../bugs/transfers/tail-leaves-other-rack-without-repair-cursor.md), and was reverted. |
 | The leader deletes the cursor when its peer refuses a snapshot | Gives up the records of a repair in order to stay available, just while the group is on one copy. |
 | A catch-up in steps, and a probe that passes once the entries with credits have two replicas | Under continued transfers the last credit is always beyond the peer's log. |
 | **The cursor advances to the logical time up to which both racks have every group** | Chosen. |

@@ -22,7 +22,7 @@ Only the last was built. The others were rejected on paper.
 - A leader whose clock was 450 ms behind, within `max_clock_offset`, saw no step, because it had not measured the time since the last mark. Its successor had, and expired a hold
   292 ms early (1 of 2,500 seeds, by the new check of true ages). So each leader now logs a mark before its first timestamp.
 - A restarted follower compared its saved time with a mark, although the two clocks were 450 ms apart (2 of 3,000 seeds). Without a confirmation on both sides, the tolerated offsets now count as a step.
-- A confirmed origin was taken to mean that all nodes continue the same time. See [failover-between-clocks-expires-holds.md](../bugs/failover-between-clocks-expires-holds.md).
+- A confirmed origin was taken to mean that all nodes continue the same time. See [failover-between-clocks-expires-holds.md](../bugs/time/failover-between-clocks-expires-holds.md).
 
 ## Costs and limits
 

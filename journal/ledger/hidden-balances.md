@@ -2,7 +2,7 @@
 
 ## Problem
 
-A name without `read` found exact balances from [refused debits](../bugs/debit-grant-reveals-balance.md) and from [overflows](../bugs/credit-grant-reveals-balance.md).
+A name without `read` found exact balances from [refused debits](../bugs/security/debit-grant-reveals-balance.md) and from [overflows](../bugs/security/credit-grant-reveals-balance.md).
 None of the rejected options was built.
 
 ## Overflows

@@ -25,5 +25,5 @@ These were compared on paper, and only the last was built.
 
 ## What stays
 
-In a cut no design can give a debit both racks ([why](channel-repair.md#in-a-cut-the-disagreement-cannot-be-prevented)). A leader [keeps the entries for a backfill](../bugs/short-cut-beside-dead-node-stops-credits.md) only while it has space.
+In a cut no design can give a debit both racks ([why](channel-repair.md#in-a-cut-the-disagreement-cannot-be-prevented)). A leader [keeps the entries for a backfill](../bugs/tails/short-cut-beside-dead-node-stops-credits.md) only while it has space.
 Afterwards, a rack cut or a failure of the holder makes that group's credits wait for a new peer.

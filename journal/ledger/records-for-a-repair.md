@@ -20,6 +20,6 @@ These were compared on paper, and only the last was built.
 ## What stays
 
 - One group on one copy delays the release in all groups that have the cursor, also in those that exchange no credit with it. During a catch-up in steps, the cursors [advance](advancing-repair-cursor.md).
-- The holder of the tail does not count as a replica, wherever it is ([why](../bugs/tail-leaves-other-rack-without-repair-cursor.md)). So the cursor also exists beside one dead node, until that returns or is replaced.
+- The holder of the tail does not count as a replica, wherever it is ([why](../bugs/transfers/tail-leaves-other-rack-without-repair-cursor.md)). So the cursor also exists beside one dead node, until that returns or is replaced.
 - The cursor alone neither keeps a debit that was trimmed while it was pending, nor proves that none is missing. [Copies of debits](copies-of-debits.md) do.
 - A group that loses both replicas needs the whole history of its partners. The cursor keeps only what they still have at the recovery.

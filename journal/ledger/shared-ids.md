@@ -2,7 +2,7 @@
 
 ## Problem
 
-A restricted name can [use another's predictable ID first](../bugs/shared-idempotency-keys-and-hold-ids.md). Only the last two options were built.
+A restricted name can [use another's predictable ID first](../bugs/security/shared-idempotency-keys-and-hold-ids.md). Only the last two options were built.
 
 | Option | Result |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A peer takes over by itself only from a tail without a command, because the holder's record shows no recent copy of a tail that has one (T9). A backup [seals every group](../bugs/backup-seal-prevents-idle-takeover.md),
+A peer takes over by itself only from a tail without a command, because the holder's record shows no recent copy of a tail that has one (T9). A backup [seals every group](../bugs/tails/backup-seal-prevents-idle-takeover.md),
 so beside one no idle group had such a tail.
 
 ## Options

@@ -141,7 +141,7 @@ On a host with a load of 130 on 32 cores, `slow-machines` had a p99 of 100 to 40
 
 The simulation ran 1,500 and 2,500 seeds of `--slow-nodes` on earlier commits, and 2,000 before the delay of ticks was added. About 1 in 200 fails, and none with a lost write or a wrong answer.
 
-- Nearly all are small disks that [catch up in steps](../bugs/seeds-that-miss-a-time-bound.md) and miss the time bound. Four of nine such seeds also fail without the bypass. Whether tails make that more frequent was not measured.
+- Nearly all are small disks that [catch up in steps](../bugs/testing/seeds-that-miss-a-time-bound.md) and miss the time bound. Four of nine such seeds also fail without the bypass. Whether tails make that more frequent was not measured.
 - One damaged survivor asked its former holders one after another, with a growing delay, and missed the bound. A bypass leaves more former holders.
 - One repair was incomplete after both replicas of a group were wiped, and the checker found no cause for that. It was not analyzed further.
 - The check of X23 took the tail of a deposed leader for a part of the history, and is corrected.
@@ -151,7 +151,7 @@ The model:
 All 16 scenarios `bypass-*` pass, with 1,177 to 9.4 million states. They restore A or B from a copy of the disk, A also with its marker or memory, clone A, revert H and restore the store.
 Two were cut down because they did not finish in minutes: the clone of A is elected in the setup, and a restore beside a campaign has no rejoin. The long ones ran before the last small changes to the step-down and to the election.
 
-- `bypass-memory-revert` found [a divergence](../bugs/deposed-survivor-keeps-reverted-entry.md) that any takeover had.
+- `bypass-memory-revert` found [a divergence](../bugs/rollback/deposed-survivor-keeps-reverted-entry.md) that any takeover had.
 - One of 150,000 walks found a stall without a bypass, after two restores of the holder. The survivor had found the tail old, but still contested each election, and its terms voided the votes of its peer. It no longer does, and 300,000 walks then passed.
 - The model's probe is always available, so only scripted tests show that a commit waits for a probe or an echo.
 - A copy of H's memory runs only after a record has shown it, which is the pair's limit. A revert of B's memory is not modelled.

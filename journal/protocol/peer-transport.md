@@ -20,5 +20,5 @@ group when a link changes. A crash must be visible within milliseconds, and a pa
 
 The arbiter refuses a connection whose handshake began before the current link was adopted. That was expected to settle every
 race, apart from rare ones that a retry would heal. It did not: the retry of a race is the same race, since both nodes
-redial at once. See [bugs/twinlog-node.md](../bugs/twinlog-node.md). A random delay of up to 20 ms, only after a link that lasted less
+redial at once. See [bugs/overload/twinlog-node.md](../bugs/overload/twinlog-node.md). A random delay of up to 20 ms, only after a link that lasted less
 than 1 s, ended that and does not slow the detection of a crash.

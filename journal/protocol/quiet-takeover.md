@@ -21,7 +21,7 @@ Followers noticed a hung rack only when a client asked.
 | A client's wait for a leader counts toward the follower's timeout, and without jitter the follower campaigns after 110 ms instead of 140. | A pause of 110 to 140 ms without any earlier jitter now costs an election. |
 | Each frame has its sender's own jitter. | A starved node gets longer timeouts before a peer has measured it. That pays for the previous row. |
 | A writer in the other rack waits 50 ms instead of 75, plus three times the preferred rack's reported lag. | With jitter on all links, a hung preferred rack fails over after up to 450 ms. |
-| An outvoted clock does not stamp a claim. | [The bug](../bugs/wrong-clock-voids-takeover-claim.md) has the details. |
+| An outvoted clock does not stamp a claim. | [The bug](../bugs/time/wrong-clock-voids-takeover-claim.md) has the details. |
 
 ## Results
 

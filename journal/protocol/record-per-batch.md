@@ -63,7 +63,7 @@ A `*` marks a run with over 5% of CPU steal. No run that finished had a violatio
 | 600, etcd | 0, 0, 0* | 0, 1,936*, 0 |
 
 So the p99 on one copy now misses the target of 10 ms on every store. The healthy phase is unchanged in the runs without steal.
-The figures precede the [fix for the writes in flight](../bugs/fence-commits-without-record.md).
+The figures precede the [fix for the writes in flight](../bugs/rollback/fence-commits-without-record.md).
 
 Since pass 3, the faults `witness_delay` and `witness_limit` of the CAS service apply to calls on records too. One run of each workload then had no violation:
 
@@ -81,7 +81,7 @@ MinIO looked like a storm that does not settle, so the 8 nodes ran again on the 
 | p99 in the catch-up, with its register writes | 22, 18, 19 ms | 1,168, 634, 539 ms |
 | Failed calls, of 4.6 million | 160,805, 186,628, 212,398 | 666,168, 882,180, 817,626 |
 
-It settles, so the fix stays. Pass 3 has [traced and fixed](../bugs/minio-rack-cut-settles-late.md) most of the difference.
+It settles, so the fix stays. Pass 3 has [traced and fixed](../bugs/witness/minio-rack-cut-settles-late.md) most of the difference.
 
 ## Each guard removed alone (pass 3)
 

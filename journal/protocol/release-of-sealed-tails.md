@@ -12,7 +12,7 @@ or a change of holder, two connected replicas waited for the witness, against th
 | A replica that has read a later term and an earlier `last_epoch` knows that its fence is dead. | Not built. It covers only a leader that the register has deposed. One that its peer's term deposes has read nothing. It remains only as the rule for a replica that the witness elects. |
 | Reopen a tail that a timeout has sealed. | Not built. A seal on the disk says that every copy has the whole tail. |
 | Elect the deposed process by its peer first, and release as the leader. | Not built. A process that was reverted with its memory would fence before any holder had compared its checksum. |
-| Let any elected leader release the tail that the register names. | Not built. A pair could then commit behind a fence in which the survivor [has resigned](../bugs/restarted-survivor-waits-for-holder.md), and a copy of that disk would lead without those commits. |
+| Let any elected leader release the tail that the register names. | Not built. A pair could then commit behind a fence in which the survivor [has resigned](../bugs/tails/restarted-survivor-waits-for-holder.md), and a copy of that disk would lead without those commits. |
 | The process that has started a tail can have it released later. | Built. |
 
 A seal forbade the release because a candidate may hold the reply "not released". The holder process knows who has asked. The leader itself is harmless, and so is the peer process with which

@@ -12,7 +12,7 @@ as far as they were read.
 | 12 API tests without faults, and the tests of `twinlog-node` | Failure timeouts of 20 to 30 s. | A starved leader was replaced, and their clients repeat no call. |
 | `restarted_pair_resumes_without_the_store`, and the simulator's upgrade script | Set `shard.trust_restart_marker`. | By default a restart now waits for the store. |
 | `disk_without_space_for_two_manifests_stays_full...` | Replaced by a test that a trim frees that disk. | The behaviour changed. |
-| `link_with_jitter...`, `transfer_that_outlasts...`, `unconfirmed_results...` | Other workloads or expectations. | They depended on their seeds (`bugs/tests-depend-on-seeds.md`). |
+| `link_with_jitter...`, `transfer_that_outlasts...`, `unconfirmed_results...` | Other workloads or expectations. | They depended on their seeds (`bugs/testing/tests-depend-on-seeds.md`). |
 | The model's new `solo-copy` and `solo-late-replies` | Smaller budgets than first written. | They did not finish. |
 | The simulator's new check of losses | Waits for a fill, after it had failed on one. This form was not seen to fail. | The first form was too early. |
 

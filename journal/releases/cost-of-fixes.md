@@ -15,7 +15,7 @@ idle machine with 32 AMD EPYC cores. Each cell has the three runs in order. No r
 | Paired after the cut (s) | 2.0, 2.1, 2.2 | 2.0, 2.4, 2.2 |
 | Node CPU per payment (µs) | 68.9, 68.7, 68.9 | 71.9, 71.3, 71.0 |
 
-`bugs/waiting-call-pins-message.md` has the cause of the CPU time. Relays, TLS and later commits were not measured.
+`bugs/overload/waiting-call-pins-message.md` has the cause of the CPU time. Relays, TLS and later commits were not measured.
 
 ## Pass 2
 

@@ -45,7 +45,7 @@ Most are from reading the code.
 
 ## Seeds and leads
 
-- [About ten seeds](../bugs/seeds-that-miss-a-time-bound.md) miss a time bound, most of them in the steps of a catch-up.
+- [About ten seeds](../bugs/testing/seeds-that-miss-a-time-bound.md) miss a time bound, most of them in the steps of a catch-up.
 - A healthy move at 8 MB/s exceeded `--stall-timeout 3s`.
 - By reading: `cluster recover` retires replicas without checking that the kept node reaches the remaining holders. It then times out, and deletes nothing.
 - At a load of about 200 on 32 cores, `many_groups` did not pair in 75 s and `subscriptions_starve_after_failover` had 28 late records. Each passed its one run at a load of about 60.
@@ -73,5 +73,5 @@ Most are from reading the code.
 ## Rollbacks
 
 - Not built: [a third flush in each paired commit](../protocol/wal-position-keepers.md); the bounds of each key run.
-- The model has neither [the wait for a second node](../bugs/restored-store-elects-fenced-replica.md) nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
+- The model has neither [the wait for a second node](../bugs/rollback/restored-store-elects-fenced-replica.md) nor the origin of a restart marker, and the simulator has no term of the store. The identification of a file system by its UUID has not run.
 - Not examined: the entries that the plan of `recover` omits, a corrupt request to etcd without TLS, delayed announcements on MinIO, and a CAS process that is restored within 1 s.

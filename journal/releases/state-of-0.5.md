@@ -103,7 +103,7 @@ The sections below are from 0.4.0. Items that need a program of 0.1 to 0.3 no lo
 
 ## Failing seeds
 
-The six failing seeds of 0.4.0 are fixed (`bugs/late-second-copy.md`, `bugs/recover-refuses-after-lost-learner.md`). So are 9154, 20011800 and six of 64,000 later ones.
+The six failing seeds of 0.4.0 are fixed (`bugs/failover/late-second-copy.md`, `bugs/recovery/recover-refuses-after-lost-learner.md`). So are 9154, 20011800 and six of 64,000 later ones.
 With `--transfers`, 32002208 fails liveness: full disks fill again just after the pairing. 3288, 4527 and 32001212 failed on full disks too, and 268 with `--consumers` did not pair.
 These four pass now, but their causes are not known to be fixed.
 

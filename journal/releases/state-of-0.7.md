@@ -92,6 +92,6 @@ The changes to unary calls, to the Rust client and to the WAL's second copy are 
 | A repair stayed incomplete after both replicas were wiped. | One of 6,000 seeds of `--slow-nodes` |
 | A catch-up never ends below 1 Mbit/s. | `rack_cut_then_rack_loss.py paired` |
 | A holder without replicas stays full of the WAL of deleted tails. | Seed 700380 of 4c4c4bad, with the primary on node 1 |
-| A reverted leader can keep another entry at a committed position. | [From reading](../bugs/deposed-survivor-keeps-reverted-entry.md) |
+| A reverted leader can keep another entry at a committed position. | [From reading](../bugs/rollback/deposed-survivor-keeps-reverted-entry.md) |
 | A backup withdrew 300 ms of restorable times after a forced recovery. | `--backup`, seed 9300125, which no longer repeats |
 | Whole machines were silent for up to a second at full size, without stolen CPU time. | The cause may be the host, or the node's huge pages. |

@@ -47,6 +47,6 @@ The simulator's timing changed, and four of its tests failed for older causes.
 
 - A measurement of the free space forgot the writes that waited for a flush. It now counts them.
 - One entry with 200 expiries of holds could exceed what a full disk may borrow. Beside a full disk an entry now has 16 for each queue.
-- [A former replica was removed](../bugs/snapshot-sender-keeps-lost-range.md) while the follower lacked entries.
+- [A former replica was removed](../bugs/corruption/snapshot-sender-keeps-lost-range.md) while the follower lacked entries.
 - `credits_wait_for_a_peer_that_has_the_lost_balances` needs a random flip to hit a balance, and has 24 seeds instead of 6.
 - `backup run --once` could end before the first round of its bases, and so never replaced a base that lacked keys.

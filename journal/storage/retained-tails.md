@@ -59,4 +59,4 @@ In both, calls failed 2 to 3 s after the kill, and other holders were replaced t
 In the simulator, with 1,500 groups on 6 nodes and a witness delay of 2 ms, all groups of a leader had fenced again 106 ms after the pause of its holder, three times in a row.
 So the timers and round trips meet the target of 200 ms. The simulator charges no CPU time, and a quiet machine has not confirmed that figure.
 
-A tail that has protected entries is [no longer trimmed](../bugs/tail-gives-up-protected-entries.md) at the budget.
+A tail that has protected entries is [no longer trimmed](../bugs/tails/tail-gives-up-protected-entries.md) at the budget.

@@ -24,7 +24,7 @@ manifests and by all unwritten bytes.
 | Above `min_free_disk_mb` | Every write |
 | Down to half of that | Also the outboxes in the manifest, without making the disk full |
 | Down to a quarter | Deliveries if no replica has space, expiries of holds, advances of cursors, parts of a tail |
-| The rest | Seals, since [one group without them](../bugs/full-group-stops-backup-of-all-groups.md) stops the backup of all |
+| The rest | Seals, since [one group without them](../bugs/disk_space/full-group-stops-backup-of-all-groups.md) stops the backup of all |
 | `reserve` | Trims, settlements, holding cursors, expiries of producers and keys, and 4,096 seals per node |
 
 The rule is in `group/admission.rs` of the shard. The log's contents bound the last row, except for the rewinds of holding cursors, which need the role `operator`.

@@ -31,7 +31,7 @@ receive C requests per second, that spacing is at least N / C. So the limit is `
 | Source of that vote | Raft's metrics | They can follow the reply that grants a vote. The log store has it before. |
 | Message of a node | A compact binary frame | The request of 0.6.0 is one small packet already. Keeping it lets old nodes gain, and needs no negotiation. |
 | Start of a batch | A limit on batches in flight | They bunch, and one lost reply blocks a slot. Instead a batch starts a quarter of a round trip after the last. |
-| Relay to CAS service | Ask the leader and a follower in parallel | Linearizable, and one round trip less. But it answers while the processes are cut from each other, [which was a bug before](../bugs/relay-answers-without-majority.md). Not built. |
+| Relay to CAS service | Ask the leader and a follower in parallel | Linearizable, and one round trip less. But it answers while the processes are cut from each other, [which was a bug before](../bugs/witness/relay-answers-without-majority.md). Not built. |
 | | **An ordinary read** | The same code serves etcd. |
 | Relay to etcd | Any member | A follower needs a further round trip. The status that names the leader can be denied, so a relay takes the member with the lowest latency. |
 | Trust in a relay | As in the store | A relay for another store would stop the node. So it only confirms stamps and identities that the node has exchanged with the store. |

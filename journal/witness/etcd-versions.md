@@ -14,7 +14,7 @@
 
 A stale read lets a forgotten leader answer. A read in a nested transaction passes through etcd's log, and so is immune. But it costs a flush on a majority for each read
 and probe, and would admit only four or five more patch releases per minor version. It was not measured. So the fourth row is the minimum, which also covers
-a single member. For the last row, [reads pass through the log](../bugs/etcd-member-removal-serves-stale-read.md) while etcd has two voters.
+a single member. For the last row, [reads pass through the log](../bugs/witness/etcd-member-removal-serves-stale-read.md) while etcd has two voters.
 
 ## The check
 
@@ -25,4 +25,4 @@ The first design read the version from `Status` alone, and failed four tests wit
 3.6.0 to 3.6.11. Of those, only 3.6.0 to 3.6.8 are too old, and only they let any user call `Compact`. So after a denial, a compaction at a future revision decides.
 That rejection was read in the source, and not run. `GET /version` needs no permission, but a gRPC port may not serve it.
 
-The same replies show endpoints of different clusters. Only etcd's HTTP port [shows `--unsafe-no-fsync`](../bugs/unsafe-no-fsync-is-accepted.md).
+The same replies show endpoints of different clusters. Only etcd's HTTP port [shows `--unsafe-no-fsync`](../bugs/witness/unsafe-no-fsync-is-accepted.md).

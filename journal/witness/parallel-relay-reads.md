@@ -11,7 +11,7 @@ acknowledged nothing, and a copy of its memory lacked at most the writes of a qu
 |---|---|
 | A shorter timeout | It narrows the additional window, and never closes it. |
 | Hold relayed reads while any call to the store is unanswered | Exact, but each record write would stall the node's commits, which is 4% of the time. |
-| Relays carry the record writes | A relay's certificate could then write, [which was a bug](../bugs/relay-certificate-writes-registers.md). |
+| Relays carry the record writes | A relay's certificate could then write, [which was a bug](../bugs/security/relay-certificate-writes-registers.md). |
 | **A probe takes a relay only until the next record is due** | The window is that of 0.6.0 by construction. |
 
 The time counts from the proposal of the confirmed stamp: a quarter of a period if an entry waits, and otherwise a period. It is no lease, because it only chooses the route of a read.
@@ -24,7 +24,7 @@ A write waited for three round trips: to the relay, to a process, and between tw
 
 | Option | Verdict |
 |---|---|
-| The relay asks the leader and a follower at once | Linearizable, but it answers for ever while the processes are cut from each other, [which was a bug](../bugs/relay-answers-without-majority.md). |
+| The relay asks the leader and a follower at once | Linearizable, but it answers for ever while the processes are cut from each other, [which was a bug](../bugs/witness/relay-answers-without-majority.md). |
 | Relay, follower, leader, relay | Strict, and 2.5 round trips. The leader would have to match two connections. |
 | Any two processes, each waiting for its unapplied entries | It spreads the packets, but a wiped directory needs a new argument. The gain would be about 0.3 ms. |
 | **At once, and the leader waits for the next confirmation of a follower** | Two round trips under load, and three when idle. |

@@ -59,7 +59,7 @@ pub struct WitnessConfig {
     pub keep_etcd_history: bool,
     /// Lets a node that starts after a restart of the store call registers although no other node has attested it. It ends
     /// the wait of the only remaining node, and is off because it also admits a store that was restored from a backup
-    /// (journal/bugs/restored-store-elects-fenced-replica.md).
+    /// (journal/bugs/rollback/restored-store-elects-fenced-replica.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub trust_restarted_store: bool,
     /// The URLs of etcd's HTTP or metrics ports, from which a node reads etcd's time. Needed only if neither the endpoints nor

@@ -1,4 +1,4 @@
-# Expected failure: only the file that the head names is skipped (journal/bugs/corrupt-last-file-stops-backup-run.md).
+# Expected failure: only the file that the head names is skipped (journal/bugs/backup/corrupt-last-file-stops-backup-run.md).
 """No `backup run` continues after a corrupt last log file that the head does not name yet.
 
 Steps, on 2 nodes with 1 group and default settings:

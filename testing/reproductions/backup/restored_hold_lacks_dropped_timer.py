@@ -1,4 +1,4 @@
-# Expected failure: the log does not say that a timer was dropped as lost (journal/bugs/restored-hold-lacks-dropped-timer.md)
+# Expected failure: the log does not say that a timer was dropped as lost (journal/bugs/backup/restored-hold-lacks-dropped-timer.md)
 """A restored hold never expires, because the original cluster has dropped its timer as lost after the backup had stored it.
 
 Steps, with 2 nodes and 1 group. The settings only shorten the waits for a checkpoint and for the scrub:

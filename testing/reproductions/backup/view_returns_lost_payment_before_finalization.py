@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/view-returns-lost-payment-after-gap.md.
+# Expected failure: see journal/bugs/backup/view-returns-lost-payment-after-gap.md.
 """The documented view of a backup returns a payment that a forced recovery has lost before format version 6.
 
 The steps are those of view_returns_lost_payment_after_gap.py, on a cluster of $TWINLOG_0_5. --control omits the trim.

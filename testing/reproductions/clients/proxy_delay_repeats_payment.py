@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/unbounded-delay-repeats-payment.md.
+# Expected failure: see journal/bugs/clients/unbounded-delay-repeats-payment.md.
 """A proxy delivers an attempt of a payment after its idempotency key has expired, so the payment applies twice.
 
 Steps, on 2 nodes with 1 group and an idempotency window of 5 s, which scales the case down:

@@ -1,4 +1,4 @@
-# Expected failure: a pipe has no acknowledgement (journal/bugs/tail-cursor-passes-unread-pipe.md).
+# Expected failure: a pipe has no acknowledgement (journal/bugs/consumers/tail-cursor-passes-unread-pipe.md).
 """`twinlog tail --cursor` commits records that its reader has buffered and never processes, so the next run skips them.
 
 It runs tail_cursor_passes_unread_pipe.py with a reader that has a buffer of 128 KiB.

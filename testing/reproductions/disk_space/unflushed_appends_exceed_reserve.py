@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/unflushed-appends-exceed-reserve.md.
+# Expected failure: see journal/bugs/disk_space/unflushed-appends-exceed-reserve.md.
 """If another program fills the disk while appends wait for a flush, reads and trims stop until the node is restarted.
 
 Steps, on 2 nodes with one group. Node 0 is on a tmpfs, which needs root or user namespaces:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/forgotten-fence-elects-restored-survivor.md.
+# Expected failure: see journal/bugs/rollback/forgotten-fence-elects-restored-survivor.md.
 """A fence that a reverted leader has forgotten reaches the store late, and elects that leader's original disk.
 
 Steps, on 2 nodes with 1 group and shard.trust_restart_marker:

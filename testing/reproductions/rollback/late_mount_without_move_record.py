@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/late-mount-after-outdated-rebuild.md.
+# Expected failure: see journal/bugs/rollback/late-mount-after-outdated-rebuild.md.
 """A node runs on the copy below its mount point if it lacks its record of the move, and no other node knows of that move.
 
 It runs late_mount_after_outdated_rebuild.py, and deletes that record, as if its directories had been unwritable.

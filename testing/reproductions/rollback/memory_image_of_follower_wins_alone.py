@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/reverted-follower-wins-alone.md.
+# Expected failure: see journal/bugs/rollback/reverted-follower-wins-alone.md.
 """A follower that is reverted with its memory wins at the witness, without a write that had two copies.
 
 The script stands in for a memory image by giving the restored restart marker a matching origin file.

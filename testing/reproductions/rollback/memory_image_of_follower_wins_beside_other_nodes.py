@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/reverted-follower-wins-alone.md.
+# Expected failure: see journal/bugs/rollback/reverted-follower-wins-alone.md.
 """A follower that is reverted with its memory wins without a write that had two copies, although two more nodes run.
 
 It runs memory_image_of_follower_wins_alone.py on 4 nodes.

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/memory-image-of-holder-elects-peer.md.
+# Expected failure: see journal/bugs/rollback/memory-image-of-holder-elects-peer.md.
 """`cluster recover` without --accept-data-loss loses a protected payment after the holder is reverted with its memory.
 
 It runs reverted_holder_elects_peer.py, and stands in for a memory image by giving the restored marker a matching origin file.

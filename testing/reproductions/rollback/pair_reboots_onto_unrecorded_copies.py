@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/unrecorded-windows.md.
+# Expected failure: see journal/bugs/rollback/unrecorded-windows.md.
 """Both replicas reboot onto copies that no later record of their nodes has followed, and lose acknowledged writes.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/restored-store-elects-fenced-replica.md.
+# Expected failure: see journal/bugs/rollback/restored-store-elects-fenced-replica.md.
 """An S3 store that is restored without a fence elects the fenced replica, because it has no term.
 
 It runs restored_store_elects_fenced_replica.py on MinIO.

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/restored-store-elects-fenced-replica.md.
+# Expected failure: see journal/bugs/rollback/restored-store-elects-fenced-replica.md.
 """An etcd that is restored without a fence elects the fenced replica, if that node has run through the restore.
 
 It runs restored_store_elects_fenced_replica.py with a node that is cut off instead of killed.

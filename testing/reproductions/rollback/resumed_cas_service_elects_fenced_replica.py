@@ -1,4 +1,4 @@
-# Expected failure: a race with an election of the service (journal/bugs/resumed-cas-process-elects-fenced-replica.md).
+# Expected failure: a race with an election of the service (journal/bugs/rollback/resumed-cas-process-elects-fenced-replica.md).
 """All three CAS processes resume from one memory image without a fence, and the fenced replica starts alone and leads.
 
 It runs resumed_cas_process_elects_fenced_replica.py with --all-images.

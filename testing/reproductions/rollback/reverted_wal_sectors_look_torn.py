@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/reverted-wal-sectors-look-torn.md.
+# Expected failure: see journal/bugs/rollback/reverted-wal-sectors-look-torn.md.
 """If both disks lose the flushed sectors of the last append, it is dropped as a torn write, without an error.
 
 Steps:

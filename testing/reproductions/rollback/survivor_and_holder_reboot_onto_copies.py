@@ -1,4 +1,4 @@
-# Expected failure: a race with the survivor's next record (journal/bugs/unrecorded-windows.md).
+# Expected failure: a race with the survivor's next record (journal/bugs/rollback/unrecorded-windows.md).
 """A survivor and its holder reboot onto copies that no record has followed, and lose a protected payment without an error.
 
 Steps, on 4 nodes with 1 group and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/wrong-volume-counts-as-replaced-disk.md.
+# Expected failure: see journal/bugs/rollback/wrong-volume-counts-as-replaced-disk.md.
 """A node that cannot see its disk runs on another volume, and acknowledges a payment there that the real disk then hides.
 
 It runs wrong_volume_counts_as_replaced_disk.py with a node in a mount namespace that lacks its disk.

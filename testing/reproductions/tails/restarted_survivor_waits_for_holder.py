@@ -6,7 +6,7 @@ Steps, on 4 nodes with 1 group and default settings:
 2. Kill nodes 0 and 2 at one moment. Start nodes 0 and 1. --control also starts node 2.
 
 No rule can pass this and keep the writes of a
-survivor that is restored from a memory image: see journal/bugs/restarted-survivor-waits-for-holder.md.
+survivor that is restored from a memory image: see journal/bugs/tails/restarted-survivor-waits-for-holder.md.
 
 Expected: the group resumes with the payment, since both of its replicas and the witness run. Duration: about 35 s.
 """

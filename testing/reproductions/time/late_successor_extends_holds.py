@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/failover-between-clocks-expires-holds.md.
+# Expected failure: see journal/bugs/time/failover-between-clocks-expires-holds.md.
 """A successor that has received the last time mark late extends an open hold by that delay.
 
 Steps, with 2 nodes, 1 group and default settings:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/failover-between-clocks-expires-holds.md.
+# Expected failure: see journal/bugs/time/failover-between-clocks-expires-holds.md.
 """A successor that reboots before it leads counts the difference of two confirmed times as age, and expires a hold.
 
 It runs failover_between_clocks_expires_holds.py with a successor that has no reading of the former leader's clock.

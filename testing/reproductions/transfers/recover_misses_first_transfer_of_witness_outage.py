@@ -1,4 +1,4 @@
-# Expected failure: no credit waits for the witness (journal/bugs/recover-succeeds-while-only-payee-is-unavailable.md)
+# Expected failure: no credit waits for the witness (journal/bugs/transfers/recover-succeeds-while-only-payee-is-unavailable.md)
 """`cluster recover` exits with 0 without a repair if no node has told the witness of the cluster's first transfer.
 
 Steps, on 4 nodes with default settings. Group 0 is on nodes 0 and 1, and group 1 on nodes 2 and 3:

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/cas-service-serves-after-rollback.md.
+# Expected failure: see journal/bugs/witness/cas-service-serves-after-rollback.md.
 """The CAS service loses a confirmed write if two processes reboot on restored directories, and the third missed that write.
 
 Steps:

@@ -1,4 +1,4 @@
-# Expected failure: a race with the next check (journal/bugs/unsafe-no-fsync-is-accepted.md).
+# Expected failure: a race with the next check (journal/bugs/witness/unsafe-no-fsync-is-accepted.md).
 """Until its next check, a node accepts a fence from an etcd that has restarted with --unsafe-no-fsync.
 
 It runs etcd_loses_fsync_after_init.py with a failover just after the restart of etcd.

@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/cas-service-serves-after-rollback.md.
+# Expected failure: see journal/bugs/witness/cas-service-serves-after-rollback.md.
 """The CAS service loses a confirmed write if one process resumes from a memory image while a second is down.
 
 A paused process is the image. A second process on a copy, behind the same proxy, is the run that the revert discards.

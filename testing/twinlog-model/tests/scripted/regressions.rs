@@ -1,4 +1,4 @@
-//! Defects that the random walks and the simulation found. `journal/bugs/twinlog-consensus.md` describes each.
+//! Defects that the random walks and the simulation found. `journal/bugs/failover/twinlog-consensus.md` describes each.
 
 use twinlog_consensus::{BlockedReason, PeerHealth, StopReason, TailUse::Repair};
 use twinlog_model::{Action, RestartKind};

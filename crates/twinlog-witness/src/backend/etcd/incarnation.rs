@@ -1,5 +1,5 @@
 //! Detects `etcdutl snapshot restore`, which can keep the cluster ID and starts the Raft terms again
-//! (journal/bugs/etcdutl-restore-repeats-term.md).
+//! (journal/bugs/rollback/etcdutl-restore-repeats-term.md).
 //!
 //! An entry of etcd's log raises the revision by at most 1, so the log index minus the revision never falls. A restore
 //! keeps the revision and starts a new log, which lowers that difference by the number of entries in the snapshot.

@@ -1,9 +1,0 @@
-# One flipped bit lost a write with two copies
-
-- **Found by** a model-run test of 0.3.0.
-- **Symptom.** After a rejoin without the witness, both nodes lost power, and one bit of the leader's last WAL frame flipped. The leader returned alone without
-  the write, and truncated its peer's copy.
-- **Cause.** Writes had two copies while the register named the leader alone.
-- **Fix and cost.** See [when a write has two copies](../protocol/two-copy-reports.md).
-- **Test.** The model requires that the two-copy index precedes every fence. See also its `two_copies.rs`, and `rejoin_without_the_witness_acknowledges_with_one_copy`.
-  The simulator's check of R9 now decides by the disks that hold a write, because `copies = 1` no longer implies a solo commit.
