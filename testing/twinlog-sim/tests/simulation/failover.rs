@@ -120,20 +120,37 @@ fn short_silence_is_no_cut_without_complete_evidence() -> TestResult {
     Ok(())
 }
 
-/// For a node that is slow on purpose. The register calls of its bypass would hide those of a suspicion.
-fn create_config_without_bypass() -> SimulationConfig {
-    let mut config = create_config(0);
-    config.shard.bypass_slow_nodes = false;
-    config
+/// Returns the fences, plus the elections that follow no handover.
+fn count_failovers(simulation: &mut Simulation) -> Result<u64, Violation> {
+    let election_count = simulation.sum_metric("elections_won")? - simulation.sum_metric("leadership_transfers")?;
+    Ok(election_count + simulation.sum_metric("fences_started")?)
+}
+
+/// Runs `check` without and with bypasses, for a node that is slow on purpose. Its argument injects faults that must start no failover.
+fn check_with_slow_node(
+    config: SimulationConfig,
+    check: impl Fn(&mut Simulation, fn(&mut Simulation, &[Fault], u64) -> TestResult) -> TestResult,
+) -> TestResult {
+    let mut config_without_bypass = config.clone();
+    config_without_bypass.shard.bypass_slow_nodes = false;
+    check(&mut start_cluster(config_without_bypass)?, assert_no_suspicion)?;
+    // The register calls of a bypass would hide those of a suspicion.
+    check(&mut start_cluster(config)?, |simulation, faults, duration_ms| {
+        let expected_count = count_failovers(simulation)?;
+        run_faults(simulation, faults, duration_ms)?;
+        assert_eq!(count_failovers(simulation)?, expected_count, "{faults:?}");
+        Ok(())
+    })
 }
 
 #[test]
 fn pause_of_all_nodes_during_a_flush_is_no_failure() -> TestResult {
-    let mut simulation = start_cluster(create_config_without_bypass())?;
-    // Node 1 is then nearly always in a flush, and its peers mostly are not.
-    simulation.start_fault(Fault::SlowDisk { node_id: 1, delay: Duration::from_millis(20) });
-    let pauses: Vec<_> = (0..8).map(|node_id| Fault::Pause { node_id }).collect();
-    (0..8).try_for_each(|_| assert_no_suspicion(&mut simulation, &pauses, 1000))
+    check_with_slow_node(create_config(0), |simulation, assert_no_failover| {
+        // Node 1 is then nearly always in a flush, and its peers mostly are not.
+        simulation.start_fault(Fault::SlowDisk { node_id: 1, delay: Duration::from_millis(20) });
+        let pauses: Vec<_> = (0..8).map(|node_id| Fault::Pause { node_id }).collect();
+        (0..8).try_for_each(|_| assert_no_failover(simulation, &pauses, 1000))
+    })
 }
 
 /// Each node loses over 5% of its time, alone, with its rack or with all nodes.
@@ -156,13 +173,17 @@ fn cpu_steal_causes_no_failover() -> TestResult {
 /// No client waits during the short pauses, so only the node itself can measure them.
 #[test]
 fn node_that_reports_its_jitter_gets_longer_timeouts() -> TestResult {
-    let mut simulation = start_cluster(SimulationConfig { request_rate: 0.0, ..create_config_without_bypass() })?;
-    for _ in 0..20 {
-        simulation.inject_fault(Fault::Pause { node_id: 0 }, Duration::from_millis(35));
-        simulation.run_for(SECOND / 17)?;
-    }
-    simulation.set_request_rate(2500.0);
-    assert_no_suspicion(&mut simulation, &RACK_PAUSE[..1], 160)
+    check_with_slow_node(
+        SimulationConfig { request_rate: 0.0, ..create_config(0) },
+        |simulation, assert_no_failover| {
+            for _ in 0..20 {
+                simulation.inject_fault(Fault::Pause { node_id: 0 }, Duration::from_millis(35));
+                simulation.run_for(SECOND / 17)?;
+            }
+            simulation.set_request_rate(2500.0);
+            assert_no_failover(simulation, &RACK_PAUSE[..1], 160)
+        },
+    )
 }
 
 #[test]

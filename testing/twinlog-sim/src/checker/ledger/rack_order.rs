@@ -3,7 +3,8 @@
 //! A debit has reached a rack once a node there has flushed it or holds it. The scripts of `catch_up.rs` check that what is held
 //! also survives the loss of the other rack.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 use twinlog_consensus::{CommitMode, Generation, GroupId, LogIndex, LogPosition, NodeId, Replica};
@@ -20,10 +21,8 @@ pub(in crate::checker) struct RackOrder {
     held_indexes: BTreeMap<u32, [LogIndex; 2]>,
     /// By group: the offset up to which the credits are checked.
     checked_offsets: BTreeMap<u32, [u64; 2]>,
-    /// The replicas that read a tail in the other rack at their last observation.
-    takeovers: BTreeSet<(NodeId, GroupId)>,
-    /// By group and rack: the last entry that a takeover has appended. It may commit only afterwards.
-    takeover_ends: BTreeMap<(GroupId, usize), LogPosition>,
+    /// By group and rack: the positions of the entries that a replica has appended from a tail in the other rack.
+    takeover_ranges: BTreeMap<(GroupId, usize), Vec<(Bound<LogPosition>, Bound<LogPosition>)>>,
     /// By node: its count of barriers that have timed out.
     timeout_counts: BTreeMap<NodeId, u64>,
     /// The debits up to this time are excused, because a barrier has timed out or a node was at format version 6.
@@ -31,8 +30,8 @@ pub(in crate::checker) struct RackOrder {
     /// By group: the same because it had no replica with a log in the other rack. No barrier waits for its rebuild.
     /// It does not wait for the forced recovery after the loss of a survivor's disk either.
     single_rack_times: BTreeMap<u32, Duration>,
-    /// The commit index of each replica at its last observation.
-    commit_indexes: BTreeMap<NodeId, BTreeMap<GroupId, LogIndex>>,
+    /// The commit index and the last position of each replica at its last observation.
+    log_ends: BTreeMap<NodeId, BTreeMap<GroupId, (LogIndex, LogPosition)>>,
 }
 
 fn get_rack(node_id: NodeId) -> usize {
@@ -47,9 +46,9 @@ fn is_in_one_rack(node_id: NodeId, replica: &Replica) -> bool {
     replica.is_leader() && (is_rebuilding || !has_remote_peer)
 }
 
-/// Returns whether `replica` on `node_id` reads a tail in the other rack.
+/// Returns whether `replica` on `node_id` checks a tail in the other rack. Its log then grows only by the entries of that tail.
 fn is_taking_over(node_id: NodeId, replica: &Replica) -> bool {
-    replica.get_awaited_holder().is_some_and(|holder| get_rack(holder.node_id) != get_rack(node_id))
+    replica.get_tail_check().is_some_and(|check| get_rack(check.holder.node_id) != get_rack(node_id))
 }
 
 impl GroupModel {
@@ -85,12 +84,23 @@ impl Checker {
         {
             order.excused_until = now;
         }
-        let get_commit_index = |group_id| Some((group_id, shard.get_replica(group_id)?.get_commit_index()));
-        let commit_indexes = shard.list_group_ids().filter_map(get_commit_index).collect();
-        for (group_id, commit_index) in order.commit_indexes.insert(node_id, commit_indexes).unwrap_or_default() {
-            let is_lost =
-                shard.get_replica(group_id).is_none_or(|replica| replica.get_log().get_last_index() < commit_index);
-            order.single_rack_times.extend(is_lost.then_some((group_id.0, now)));
+        let get_log_end = |group_id| {
+            let replica = shard.get_replica(group_id)?;
+            Some((group_id, (replica.get_commit_index(), replica.get_log().get_last_position())))
+        };
+        let log_ends = shard.list_group_ids().filter_map(get_log_end).collect();
+        for (group_id, (commit_index, former_end)) in order.log_ends.insert(node_id, log_ends).unwrap_or_default() {
+            let replica = shard.get_replica(group_id);
+            let Some(replica) = replica.filter(|replica| replica.get_log().get_last_index() >= commit_index) else {
+                order.single_rack_times.insert(group_id.0, now);
+                continue;
+            };
+            // A takeover appends the survivor's tail without a barrier.
+            let end = replica.get_log().get_last_position();
+            if end > former_end && is_taking_over(node_id, replica) {
+                let ranges = order.takeover_ranges.entry((group_id, rack)).or_default();
+                ranges.push((Bound::Excluded(former_end), Bound::Included(end)));
+            }
         }
         for group_id in shard.list_group_ids() {
             if shard.get_replica(group_id).is_some_and(|replica| is_in_one_rack(node_id, replica)) {
@@ -98,21 +108,6 @@ impl Checker {
             }
             let held_index = &mut order.held_indexes.entry(group_id.0).or_default()[rack];
             *held_index = shard.find_held_index(group_id).unwrap_or_default().max(*held_index);
-        }
-        // A takeover appends the survivor's tail without a barrier.
-        let is_taking_over =
-            |group_id| shard.get_replica(group_id).is_some_and(|replica| is_taking_over(node_id, replica));
-        for group_id in shard.list_group_ids().filter(|group_id| is_taking_over(*group_id)) {
-            let checked_offset = &mut order.checked_offsets.entry(group_id.0).or_default()[rack];
-            *checked_offset = self.groups[group_id.0 as usize].get_newest_history().1.get_end_offset();
-        }
-        for group_id in shard.list_group_ids() {
-            let was_taking_over = order.takeovers.remove(&(node_id, group_id));
-            order.takeovers.extend(is_taking_over(group_id).then_some((node_id, group_id)));
-            if let Some(replica) = shard.get_replica(group_id).filter(|replica| was_taking_over && !replica.is_leader())
-            {
-                order.takeover_ends.insert((group_id, rack), replica.get_log().get_last_position());
-            }
         }
         let tail_group_ids = shard.get_storage().iterate_tails().map(|(key, _)| key.group_id);
         shard
@@ -130,11 +125,11 @@ impl Checker {
         let first_offset = std::mem::replace(checked_offset, end_offset.max(*checked_offset)).min(end_offset);
         for record in &history.records[first_offset as usize..end_offset as usize] {
             let Some(source) = record.source_group.filter(|source| *source != group_id.0) else { continue };
-            if let Some(end) = self.ledger.rack_order.takeover_ends.get(&(group_id, rack))
-                && let Some((_, index)) = history.append_indexes.range(..=record.offset).next_back()
-                && *index <= end.index
-                && history.entry_ids[index.0 as usize - 1].epoch <= end.epoch
-            {
+            let (_, &index) =
+                history.append_indexes.range(..=record.offset).next_back().expect("a credit has an append");
+            let position = LogPosition { epoch: history.entry_ids[index.0 as usize - 1].epoch, index };
+            let takeover_ranges = self.ledger.rack_order.takeover_ranges.get(&(group_id, rack));
+            if takeover_ranges.into_iter().flatten().any(|range| range.contains(&position)) {
                 continue;
             }
             require!(
