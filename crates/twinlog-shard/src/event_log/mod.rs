@@ -15,6 +15,7 @@ const MAX_DETAILED_EVENTS: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum EventKind {
     CampaignStarted,
+    TailAppended,
     Elected,
     SteppedDown,
     FenceStarted,
@@ -33,6 +34,7 @@ impl EventKind {
     fn get_texts(self) -> (&'static str, &'static str) {
         match self {
             Self::CampaignStarted => ("campaign_started", "started an election"),
+            Self::TailAppended => ("tail_appended", "appended entries from the tail on another node"),
             Self::Elected => ("elected", "became the leader"),
             Self::SteppedDown => ("stepped_down", "stopped leading"),
             Self::FenceStarted => ("fence_started", "started to fence the peer"),

@@ -1,6 +1,8 @@
 //! Derives events and their causes from two consecutive statuses of a replica.
 
-use twinlog_consensus::{BlockedReason, CommitMode, GroupState, Replica, Role, Status, StopReason};
+use twinlog_consensus::{
+    BlockedReason, CommitMode, GroupState, LogPosition, NodeId, Replica, Role, Status, StopReason,
+};
 
 use super::Group;
 use crate::context::ShardContext;
@@ -185,6 +187,16 @@ impl Group {
                     _ => position,
                 }
             });
+        }
+    }
+
+    /// Records that the log has grown beyond `former_end` by a tail on `holder`, if it has. No barrier orders those credits (X23).
+    pub fn record_tail_append(&self, context: &mut ShardContext, holder: NodeId, former_end: LogPosition) {
+        let end = self.replica.get_log().get_last_position();
+        if end > former_end {
+            let topic = Topic { kind: EventKind::TailAppended, cause: "the group has no leader", peer: Some(holder) };
+            let describe = || format!("epoch {}, last index {}", end.epoch, end.index.0);
+            context.event_log.record_event(context.now.monotonic, self.id, topic, describe);
         }
     }
 

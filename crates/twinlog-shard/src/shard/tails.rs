@@ -33,7 +33,12 @@ impl Shard {
             if matches!(&reply.body, TailReplyBody::Sealed(part) if !group.admit_tail_part(&self.context, part)) {
                 return;
             }
+            let former_end = group.replica.get_log().get_last_position();
+            let is_tail_part = matches!(reply.body, TailReplyBody::Sealed(_));
             group.step_replica(&mut self.context, |replica, context| replica.handle_tail_reply(context, sender, reply));
+            if is_tail_part && !group.replica.is_leader() {
+                group.record_tail_append(&mut self.context, sender.replica_id.node_id, former_end);
+            }
         } else if reply.body == TailReplyBody::SealRequested {
             let request = TailRequest::new_seal(reply.tail_id);
             self.context.tails.send_request(&mut self.context.peers, sender.replica_id, group_id, request);
