@@ -113,4 +113,24 @@ Every listed row was reached. The other changes to the checkers were not judged.
 
 The restored assertion of the format 5 fixture, that an empty node has no cluster ID before `finalize-upgrade`, failed in one of four runs of the whole suite. That node adopted the metadata 3 ms after its start,
 while the store still had format 5, so probably another process had pushed it. The assertion is removed, which returns the test to its reviewed state, and the manual no longer says that the node cannot join.
-The sender was not identified, and this change has had no second reader.
+The sender was not identified.
+
+## The second reader of that removal
+
+**The removal was right, and no process had pushed anything.** A node logs each push as an administrative action, and no log of the fixture has one. Format 5 lacks `has_transfers`, so each migrated node with
+transfers writes that to the store, and its new mount too. Every edit raises the stored format to 6, on purpose since [0.3.0](../bugs/migrated-cluster-cannot-replace-node.md). In the observed run the first edit came 0.46 s after the start,
+and the empty node read version 5 of the metadata in its first poll. So the assertion passed only if it won that race. The join is harmless: all members have been migrated by then, and the check for a bare mount point does not depend on the format.
+
+## The second series, restored
+
+| Check | Now | Shown to fail by |
+|---|---|---|
+| X23 | It excuses only the positions that a replica has appended while it checked a tail in the other rack. X23 names that case. No new violation in 7,500 seeds. | Followers that hold nothing fail 13 of 300 seeds of `--transfers`, and 8 with the former check. |
+| Late expiry | Only appends of a slow leader are omitted. The manual names slow reads. | `mutate.py --exemptions`, which has a permitted and a reported case for each of these five rows |
+| Reversed credits | The payee's peer must have logged `tail_appended`, a new event: a takeover that appended a tail and then lost its election had left no trace, and one such run had 66 reversals. The barrier's timeout comes from the episode's log lines. The former counter also excused all later episodes. | |
+| Bypass without the witness | It needs `tail_protected`, and a bypass or rejoin that was logged after the last write of an earlier epoch. | |
+| `logged_on_one_copy` | A node of 0.7.0 must have fenced the group's peer since the cluster was last paired. The API reference has the producer's refusal. | |
+| Consumer start | The stopped nodes must be the group's replicas, and the clock case needs the reboot of one. | |
+| `slow_nodes.rs` | Both tests also run without bypasses, with their former assertion. | |
+| The two tests of pauses | They also run with bypasses, and then count fences and elections. | |
+| `backup_continues_after_a_trim_past_lost_records*` | Unchanged, and as strict as before. Its restore is compared with the model's log, which excuses a key only if the backup reports lost keys. | |

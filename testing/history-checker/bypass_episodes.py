@@ -6,8 +6,9 @@ import signal
 import threading
 import time
 
-from support import admin_pb2, admin_pb2_grpc, create_channel, grpc, wait_until
+from support import admin_pb2, admin_pb2_grpc, grpc, wait_until
 
+from connections import create_channel
 from copy_episodes import SHORT_FAULTS
 
 SERVED_KINDS = ["append", "get", "read", "scan", "trim"]

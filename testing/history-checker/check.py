@@ -2,7 +2,6 @@
 
 import bisect
 import collections
-import functools
 import itertools
 import json
 import pickle
@@ -16,7 +15,7 @@ from support import log_pb2 as pb
 
 from check_backup import check_backup
 from check_ledger import LedgerChecker
-from check_payments import take_identities
+from check_payments import list_records, take_identities
 from model import (
     HOLD_ROWS,
     Refusal,
@@ -31,6 +30,7 @@ from model import (
     remove_stub_fields,
     violates_ledger,
 )
+from replica_events import ReplicaEvents
 
 TYPES = {
     "append": (pb.AppendRequest, pb.AppendReply),
@@ -140,6 +140,7 @@ class Attempt:
             TYPES[kind][0].FromString(request),
             (pb.Error if is_error else TYPES[kind][1]).FromString(result),
         )
+        self.writers = [(record.offset, record.writer) for record in list_records(self.result)]
         self.identities = take_identities(self.result)
 
     def derive_fields(self):
@@ -214,26 +215,6 @@ class Bound:
 
 def format_record(record, max_length=250):
     return " ".join(str(record).split())[:max_length]
-
-
-@functools.cache
-def read_paired_epochs(directory, node, group):
-    """Returns the epochs in which the log of node shows a rejoin or a bypass of group. None stands for a shared line, which omits the epoch."""
-    epochs = set()
-    for line in (Path(directory) / f"node-{node}.log").read_text(errors="replace").splitlines():
-        if match := re.search(
-            r'event="(?:rejoined|bypassed)".* count=(\d+).*epoch (\d+)\.(\d+).*groups="([^"]*)"', line
-        ):
-            if any(int(part.split("-")[0]) <= group <= int(part.split("-")[-1]) for part in match[4].split(",")):
-                epochs.add((int(match[2]), int(match[3])) if match[1] == "1" else None)
-    return epochs
-
-
-def is_paired_epoch(directory, header):
-    return (
-        bool({None, (header.term, header.subterm)} & read_paired_epochs(directory, header.leader_node_id, header.group))
-        or header.subterm == 0
-    )
 
 
 def is_in_scope(key, request):
@@ -352,12 +333,15 @@ class LogChecker:
             | {request.transfer.payer.key, hold.system.hold.key}
         )
 
-    def list_outcomes(self, request, offset, start, end):
-        # A forced recovery can append an entry from a tail that no read has shown in its own generation.
+    def find_writing_generation(self, offset):
+        """A forced recovery can keep an entry that no read has shown in its own generation."""
         log, timestamp = self, offset in self.records and self.records[offset].timestamp
         while timestamp and log.parent and timestamp < log.generation and offset < log.end.get_upper(0):
             log = log.parent
-        generation = request.generation or log.generation
+        return log.generation
+
+    def list_outcomes(self, request, offset, start, end):
+        generation = request.generation or self.find_writing_generation(offset)
         return [
             evaluate_append(
                 request, offset, lambda key: self.get_latest(key, offset, trim_point), generation, self.records
@@ -623,7 +607,7 @@ class LogChecker:
         """Checks the deliveries, reversals and expiries of records against the model, also for each start offset that hides an expiring key."""
         if is_inherited:
             return
-        offset, errors = records[0].offset, []
+        offset, errors, generation = records[0].offset, [], self.find_writing_generation(records[0].offset)
         keys = {
             record.key or getattr(record.system, get_row(record)).key
             for record in records
@@ -633,7 +617,7 @@ class LogChecker:
             keys, offset, self.end.get_last_time(offset), self.end.get_first_time(offset + 1)
         ):
             transaction = Transaction(
-                self.group, offset, lambda key: self.get_latest(key, offset, trim_point), self.generation, self.records
+                self.group, offset, lambda key: self.get_latest(key, offset, trim_point), generation, self.records
             )
             while len(transaction.records) < len(records):
                 self.apply_node_record(transaction, records[len(transaction.records)])
@@ -887,6 +871,20 @@ class LogChecker:
                 self.report("wrong_mismatch", "", attempt, *attempts[:3])
             if attempt.code == "INSUFFICIENT_COPIES" and attempt.result.logged and not isinstance(token, tuple):
                 self.report("wrong_logged_flag", "", attempt)
+
+    def check_writers(self):
+        """With TLS, the first record of a request names a certificate of the transport of one of its attempts, in every reply."""
+        writers = {}
+        for attempt in self.successes:
+            if attempt.transport != "client" and attempt.kind != "list_credits":
+                for offset, writer in attempt.writers:
+                    if writers.setdefault(offset, writer) != writer:
+                        self.report("wrong_writer", f"offset {offset}: {writers[offset]!r} and {writer!r}", attempt)
+        for offset in writers.keys() & self.requests.keys():
+            attempts = [attempt for request_id in self.requests[offset] for attempt in self.by_id[request_id]]
+            names = {"client" if attempt.transport == "client" else "stubs" for attempt in attempts}
+            if writers[offset].split("-")[0] not in (names if self.checker.settings["has_tls"] else {""}):
+                self.report("wrong_writer", f"offset {offset}: {writers[offset]!r}, expected {names}", attempts[0])
 
     def check_producers(self):
         expired, confirmed, sent = {}, collections.defaultdict(list), collections.defaultdict(int)
@@ -1594,6 +1592,24 @@ class LogChecker:
         """Returns whether a confirmed fault has kept the record at offset from the other replica until after the time at."""
         return any(first_offset <= offset and at < end_time for first_offset, end_time in self.single_copy_windows)
 
+    def needs_no_witness(self, attempt):
+        """Returns whether the epoch of attempt is a paired one, or a bypass whose tail has the write."""
+        header, result = attempt.result.header, attempt.result
+        epoch = [header.term, header.subterm]
+        earlier_epoch_time = max(
+            (
+                other.start
+                for other in self.appends
+                if other.transport != "client" and [other.result.header.term, other.result.header.subterm] < epoch
+            ),
+            default=0,
+        )
+        names = ["rejoined"] + ["bypassed"] * result.tail_protected
+        return header.subterm == 0 or any(
+            event.node == header.leader_node_id and event.epoch in (None, epoch)
+            for event in self.checker.replica_events.list_events(self.group, names, earlier_epoch_time, attempt.end)
+        )
+
     def check_isolation(self):
         for event in self.checker.events:
             if not event.get("is_confirmed"):
@@ -1622,7 +1638,7 @@ class LogChecker:
                     attempt.kind == "append"
                     and result.copies == 1
                     and leader in event.get("witnessless_nodes", ())
-                    and not is_paired_epoch(self.checker.directory, result.header)
+                    and not self.needs_no_witness(attempt)
                 ):
                     self.report("isolated_acknowledgement", event["kind"], attempt)
                 if leader in peerless_nodes:
@@ -1698,7 +1714,26 @@ class HistoryChecker:
         self.upgrade_time = min(finalizations, default=INFINITY) if self.list_events("release", is_old=True) else 0
         self.upgrade_time_ms = self.upgrade_time and 1000 * (self.upgrade_time + self.settings["wall_offset_s"])
         self.payments = collections.defaultdict(dict)  # By group and offset, also None.
-        self.reboots = self.events_by_kind["reboot"]
+        self.reboots, self.replica_events = self.events_by_kind["reboot"], ReplicaEvents(run["replica_events"])
+
+    def find_episode_bounds(self, attempt):
+        """Returns the events in which the cluster was paired last before attempt, and first after it. A missing one is {}."""
+        events = self.events_by_kind["settled"]
+        return (
+            next((event for event in reversed(events) if event["status_time"] < attempt.start), {}),
+            next((event for event in events if attempt.end < event["status_time"]), {}),
+        )
+
+    def list_episode_events(self, attempt, names):
+        """Returns the ReplicaEvents of the group of attempt up to its end, since the cluster was last paired."""
+        start = self.find_episode_bounds(attempt)[0].get("status_time", 0)
+        return self.replica_events.list_events(attempt.request.group, names, start, attempt.end)
+
+    def list_replica_nodes(self, attempt):
+        """Returns the nodes on which the group of attempt was placed before or after its episode, or was elected in it."""
+        placements = [event["placements"] for event in self.find_episode_bounds(attempt) if event]
+        placed_nodes = {node for placement in placements for node in placement[attempt.request.group]}
+        return placed_nodes | {event.node for event in self.list_episode_events(attempt, ["elected"])}
 
     def is_repair_time(self, timestamp):
         at = timestamp / 1000 - self.settings["wall_offset_s"]
@@ -1707,15 +1742,22 @@ class HistoryChecker:
 
     def has_unmeasured_downtime(self, attempt):
         """docs/known-issues.md: a consumer repeats up to its delay of earlier records if its group's leader reboots while the peer is down."""
-        if self.clock_time < attempt.start and self.overlaps_event(attempt, ["recover"], 0):
-            return True  # A takeover from a tail while the clocks disagree.
-        events = [
-            event
+        replica_nodes = self.list_replica_nodes(attempt)
+        stops = [
+            (event, node)
             for event in self.reboots + self.events_by_kind["kill"]
-            if event["start"] < attempt.end and attempt.start - MAX_START_DELAY_S < event.get("restarted", event["end"])
+            for node in replica_nodes.intersection(event.get("silent_nodes", event.get("nodes")))
+            if event["start"] < attempt.end
         ]
-        racks = {node % 2 for event in events for node in event.get("silent_nodes", event.get("nodes"))}
-        return racks == {0, 1} and any(event["kind"] == "reboot" for event in events)
+        has_reboot = any(event["kind"] == "reboot" for event, _ in stops)
+        if has_reboot and self.clock_time < attempt.start and self.overlaps_event(attempt, ["recover"], 0):
+            return True  # A rebooted replica takes over from a tail while the clocks disagree.
+        stops = [
+            (event, node)
+            for event, node in stops
+            if attempt.start - MAX_START_DELAY_S < event.get("restarted", event["end"])
+        ]
+        return {node % 2 for _, node in stops} == {0, 1} and any(event["kind"] == "reboot" for event, _ in stops)
 
     def may_have_wrong_time(self, at):
         """G53: a clock step of one rack enters timestamps only after a reboot."""
@@ -1770,7 +1812,10 @@ class HistoryChecker:
         if pb.ErrorCode.Name(result.code)[11:] not in DECLINES or request.min_copies == 2:
             return False
         if attempt.transport == "client":  # Its errors name no node.
-            return {self.runs_old_release(node, attempt) for node in nodes} == {False, True}
+            fences = self.list_episode_events(attempt, ["fenced"])
+            return any(not self.runs_old_release(fence.node, attempt) for fence in fences) and any(
+                self.runs_old_release(node, attempt) for node in nodes
+            )
         leader, is_relayed = result.header.leader_node_id, "limits.max_mesh_nodes=2" in self.settings["node_settings"]
         return (
             bool(request.idempotency_key or request.producer_id)
@@ -1902,6 +1947,7 @@ class HistoryChecker:
                     log.collect_records,
                     log.replay_log,
                     log.check_appends,
+                    log.check_writers,
                     log.check_producers,
                     log.check_reads,
                     log.check_scans,
@@ -1930,6 +1976,7 @@ class HistoryChecker:
                     "not_restored",
                     "needless_recovery",
                     "lost_ledger",
+                    "revoked_client_served",
                     "bad_log_line",
                     "divergent_replicas",
                     "failed_repair",

@@ -89,10 +89,15 @@ class LedgerChecker:
                     last_sequences[record.source_group] = record.sequence
 
     def check_reversal(self, log, record):
-        """The loss of a rack after a cut reverses no credit, unless the barrier has given up, or a peer has taken over from a tail."""
+        """The loss of a rack after a cut reverses no credit, unless the barrier has given up, or the payee's peer has taken over from a tail."""
         at = record.timestamp / 1000 - self.checker.settings["wall_offset_s"]
-        for event in self.checker.list_events("rack_loss", timeouts=0, may_take_over=False):
-            if event["start"] < at < event["end"]:
+        for event in self.checker.list_events("rack_loss"):
+            start, end = event["start"], event["loss_time"]
+            has_given_up = any(
+                start < each["end"] and each["start"] < end for each in self.checker.list_events("barrier_timeout")
+            )
+            has_takeover = self.checker.replica_events.has_takeover(log.group, event["nodes"], start, end)
+            if start < at < event["end"] and not (has_given_up or has_takeover):
                 self.report(
                     "reversed_credit", f"{log.name}, after the faults {event['faults']}: {format_message(record)}"
                 )
@@ -378,21 +383,26 @@ class LedgerChecker:
 
     def check_hold_expiry(self):
         """T18: no hold may stay open for 3 s after its deadline while its group acknowledges appends in each of these seconds."""
-        # An expiry needs several reads in turn, and an append may need none.
-        slow_seconds = {
-            second
+        slow_events = [
+            event
             for event in self.checker.list_events("slow_disk")
             if event.get("fault", {}).get("data_file_delay_ms", 0) >= 200
-            for second in range(
-                *(int(event[name] + self.checker.settings["wall_offset_s"]) for name in ("start", "end"))
+        ]
+
+        def has_slow_leader(attempt):
+            """An expiry needs several reads in turn, and an append may need none. A reply of the Python client names no leader."""
+            return any(
+                event["start"] < attempt.end < event["end"]
+                and (attempt.transport == "client" or attempt.result.header.leader_node_id in event["nodes"])
+                for event in slow_events
             )
-        }
+
         for log in self.logs.values():
             served_seconds = {
                 int(attempt.end + self.checker.settings["wall_offset_s"])
                 for attempt in log.appends
-                if not attempt.result.deduplicated
-            } - slow_seconds
+                if not attempt.result.deduplicated and not has_slow_leader(attempt)
+            }
             for key, offsets in log.versions.items():
                 for offset, next_offset in zip(offsets, offsets[1:] + [log.known_end]) if key[0] == "hold" else ():
                     deadline_ms, open_time = (

@@ -19,7 +19,8 @@ def take_field(message, name):
 
 
 def take_identity(record):
-    """Removes the payment and the debit from record, and returns them. Not every call returns them."""
+    """Removes the payment and the debit from record, and returns them. Not every call returns them. It also removes the writer."""
+    record.writer = ""
     row, owner = get_row(record), record
     if row in (*HOLD_ROWS, "outbox"):
         owner = getattr(record.system, row)
@@ -28,14 +29,17 @@ def take_identity(record):
     return take_field(record, "payment"), take_field(owner, "debit")
 
 
+def list_records(result):
+    records = [entry.record for entry in getattr(result, "results", ()) if entry.HasField("record")]
+    return records + [change.record for change in getattr(result, "changes", ())] + list(getattr(result, "records", ()))
+
+
 def take_identities(result):
     """Returns (offset, payment, debit) for each record of the reply result, which then lacks those fields."""
-    records = [entry.record for entry in getattr(result, "results", ()) if entry.HasField("record")]
     for change in getattr(result, "changes", ()):
-        records.append(change.record)
         for name in ("new_hold", "closed_hold", "expired_hold"):
             change.HasField(name) and take_field(getattr(change, name), "debit")
-    return [(record.offset, *take_identity(record)) for record in records + list(getattr(result, "records", ()))]
+    return [(record.offset, *take_identity(record)) for record in list_records(result)]
 
 
 def build_payment(request, payer, decline):

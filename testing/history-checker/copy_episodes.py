@@ -90,7 +90,7 @@ class CopyEpisodes:
     def run_barrier(self):
         """Heals a rack cut on a narrow link, and loses the winning rack during the catch-up. No credit may be reversed."""
         self.stop_commands()
-        racks, first_event_index = [self.list_rack(0), self.list_rack(1)], len(self.events)
+        racks, start = [self.list_rack(0), self.list_rack(1)], time.monotonic()
         faults = self.random.choice([[], SHORT_FAULTS, ["kill", "reboot"], ["move_group", "move_leader"]])
         cut_rules = self.create_link_rules(*racks)
         with contextlib.ExitStack() as stack:
@@ -108,18 +108,10 @@ class CopyEpisodes:
                 self.run_faults(faults, self.random.choice([0, 0, 1, 3]), max_duration_s=1)
             time.sleep(self.random.choice([0, 0.1, 0.5, 2]))
             self.stop_commands()
-            timeout_count = self.stop_winning_rack(winners)
+            self.stop_nodes(winners, True)
+            loss_time = time.monotonic()
         self.replace_rack(winners)
-        settings = [setting for setting in self.settings if setting.startswith("shard.tail_takeover=")]
-        has_takeover = settings[-1:] == ["shard.tail_takeover=true"] or self.varies_settings
-        start, may_take_over = self.events[first_event_index]["start"], has_takeover and "kill" in faults
-        self.log_event("rack_loss", start, faults=faults, timeouts=timeout_count, may_take_over=may_take_over)
-
-    def stop_winning_rack(self, nodes):
-        """Returns how often a barrier has given up."""
-        timeout_count = sum(self.read_metric(node, "credit_barrier_timeouts_total") for node in self.node_ids)
-        self.stop_nodes(nodes, True)
-        return timeout_count
+        self.log_event("rack_loss", start, faults=faults, nodes=winners, loss_time=loss_time)
 
     def replace_rack(self, nodes, stopped_nodes=()):
         for node in nodes:
@@ -139,9 +131,10 @@ class CopyEpisodes:
             time.sleep(4)
             self.start_nodes([node for node in losers if node != dead_node])
             time.sleep(9)
-            timeout_count = self.stop_winning_rack(winners)
+            self.stop_nodes(winners, True)
+            loss_time = time.monotonic()
         self.replace_rack(winners, [dead_node])
-        self.log_event("rack_loss", start, faults=["dead_node"], timeouts=timeout_count, may_take_over=False)
+        self.log_event("rack_loss", start, faults=["dead_node"], nodes=winners, loss_time=loss_time)
 
     def run_rebuild(self):
         """Copies the replicas of one node over a narrow link, to its empty disk or to the other nodes of its rack."""

@@ -13,9 +13,10 @@ import sys
 import time
 
 import twinlog_client
-from support import create_async_stub, grpc
+from support import grpc
 from support import log_pb2 as pb
 
+from connections import TLS_FILE_KINDS, create_stub, list_tls_paths
 from model import LEDGER_PREFIX
 
 SETTINGS, OUTPUT_PATH = json.loads(sys.argv[1]), sys.argv[2]
@@ -663,6 +664,24 @@ class Group:
         send_request = RANDOM.choice([self.send_payment, self.send_transfer if HAS_LEDGER else self.send_payment])
         await asyncio.gather(*(send_request() for _ in range(150)))
 
+    async def send_waiting_reads(self):
+        """One append wakes more reads than the node answers in one turn of its background work."""
+        fields = {"from_offset": self.end_offset, "wait_ms": 1500, "max_records": 3, "generation": self.generation}
+        requests = [pb.ReadRequest(group=self.id, **fields) for _ in range(300)]
+        await asyncio.gather(*(self.send_call("read", request, timeout_s=3) for request in requests))
+
+    async def send_holds_with_one_deadline(self):
+        """Opens more holds than one turn expires, and captures some around their deadline."""
+        is_conserved, requests = LEDGER_PREFIX if has_accounts and draw_chance(0.5) else True, []
+        while len(requests) < 300:
+            request = self.create_transfer(is_conserved, max_amount=2)
+            if request.transfer.new_hold.id:
+                request.transfer.new_hold.timeout_ms = 1000
+                requests.append(request)
+        await asyncio.gather(*map(self.submit_transfer, requests))
+        await asyncio.sleep(RANDOM.uniform(0.3, 1))
+        await asyncio.gather(*(self.send_capture() for _ in range(40)))
+
     async def send_plain_append(self):
         await asyncio.gather(
             *(self.send_call("append", self.create_append()) for _ in range(RANDOM.choice([1, 1, 1, 6])))
@@ -929,6 +948,8 @@ class Group:
             self.change_account,
         ]
         weights += [5, 8] + [weight * HAS_LEDGER for weight in (40, 14, 2, 8, 6)]
+        actions += [self.send_waiting_reads, self.send_holds_with_one_deadline]
+        weights += [SETTINGS.get("crowd_weight", 0.02), SETTINGS.get("crowd_weight", 0.02) * HAS_LEDGER]
         await self.archive_page()
         archiver = asyncio.create_task(self.run_archiver())
         await asyncio.gather(
@@ -1120,8 +1141,10 @@ async def run_consumers(uses_client, durations_s):
 
 async def run_groups():
     global has_accounts, is_stopping, is_finished, drain_time, client
-    client, sweeps = await twinlog_client.AsyncClient.connect(SETTINGS["endpoints"]), []
-    stubs.extend(map(create_async_stub, SETTINGS["endpoints"]))
+    paths = list_tls_paths(SETTINGS["endpoints"][0], "client")
+    tls_options = {f"tls_{kind}": path for kind, path in zip(TLS_FILE_KINDS, paths)}
+    client, sweeps = await twinlog_client.AsyncClient.connect(SETTINGS["endpoints"], **tls_options), []
+    stubs.extend(create_stub(endpoint, grpc.aio) for endpoint in SETTINGS["endpoints"])
     groups.extend(map(Group, range(GROUP_COUNT)))
     consumers = asyncio.gather(
         *(

@@ -1,4 +1,4 @@
-"""Doctors a passing history in one way at a time, and expects check.py to reject each. Usage: mutate.py RUN_DIRECTORY [--lost-keys]"""
+"""Doctors a passing history in one way at a time, and expects check.py to reject each. Usage: mutate.py RUN_DIRECTORY [--lost-keys | --exemptions]"""
 
 import copy
 import os
@@ -117,7 +117,12 @@ def create_injection(at=28, is_index=True):
 def create_settled(at, listed_ranges=(), undetected_nodes=()):
     lost_records = [{"group": 0, "offsets": {"start": start, "end": end}} for start, end in listed_ranges]
     return create_event(
-        "settled", at, status_time=at, lost_records=lost_records, undetected_index_damage_nodes=undetected_nodes
+        "settled",
+        at,
+        status_time=at,
+        placements=[[0, 1]],
+        lost_records=lost_records,
+        undetected_index_damage_nodes=undetected_nodes,
     )
 
 
@@ -148,6 +153,7 @@ def replace_with_omission(
 
     attempts.clear()
     summaries.clear()
+    run["replica_events"] = []
     run["events"] = [
         create_event("loss_allowed", 0),
         create_injection(0, is_index=False),
@@ -373,6 +379,10 @@ def has_two_copies(attempt):
 
 MUTATIONS = [
     ("lost_write", lambda: set_fields(select_attempt("append").result, first_offset=increment)),
+    (
+        "wrong_writer",
+        lambda: select_attempt("read", None, lambda attempt: attempt.writers).writers.append((0, "other")),
+    ),
     ("wrong_balance", lambda: select_attempt("append").result.balances.append(1)),
     (
         "too_few_copies",
@@ -498,6 +508,12 @@ def change_identity(change, condition):
             attempt.identities = [entry if other[0] == offset else other for other in attempt.identities]
 
 
+def remove_debits():
+    """Changes every credit of group 0, because the debit of a single one may be unknown to the checker."""
+    for attempt in original.logs[0].successes:
+        attempt.identities = [(offset, payment, None) for offset, payment, _ in attempt.identities]
+
+
 def is_applied_payment(payment, _):
     return payment and not payment.decline
 
@@ -532,7 +548,7 @@ LEDGER_MUTATIONS = [
             is_declined_payment,
         ),
     ),
-    ("wrong_debit", lambda: change_identity(lambda *_: (None, None), lambda payment, debit: debit and not payment)),
+    ("wrong_debit", remove_debits),
     ("wrong_outcome", clear_outcomes),
     ("wrong_outcome", shift_outcomes),
     (
@@ -841,6 +857,91 @@ LOST_KEY_CASES = [  # (name, expected violation, mutation). A case with None is 
 ]
 
 
+def add_replica_event(name, at, node, group):
+    run["replica_events"].append((group, node, name, None, at - 1e-6, at))
+
+
+def extend_hold_beside_slow_disk(has_slow_leader):
+    """Lets the holds of group 0 outlast their deadlines while the nodes that have led it read slowly, or all others."""
+    leaders = {
+        attempt.result.header.leader_node_id for attempt in original.logs[0].appends if attempt.transport != "client"
+    }
+    nodes, fault = [node for node in range(9) if (node in leaders) == has_slow_leader], {"data_file_delay_ms": 700}
+    run["events"].append({"kind": "slow_disk", "start": 0, "end": attempts[-1].end, "nodes": nodes, "fault": fault})
+    for record in original.logs[0].records.values():
+        if record.system.hold.deadline_ms:
+            record.system.hold.deadline_ms = record.timestamp - 60_000
+
+
+def acknowledge_without_witness(event_name, is_recent=True, tail_protected=True):
+    """Claims that the leader of a write with one copy had no witness, and had logged event_name in a shared line."""
+    attempt = select_attempt(
+        "append", None, lambda attempt: attempt.result.copies == 1 and attempt.result.header.subterm > 0
+    )
+    attempt.result.tail_protected, run["replica_events"] = tail_protected, []
+    add_window(attempt, witnessless_nodes=range(9))
+    at = attempt.start if is_recent else attempts[0].start - 1
+    add_replica_event(event_name, at, attempt.result.header.leader_node_id, attempt.request.group)
+
+
+def reverse_credit(takeover_group):
+    """Makes a credit of group 0 a reversal after the loss of rack-a, before which takeover_group has had a takeover."""
+    next(record for _, record in sorted(original.logs[0].records.items()) if is_remote_credit(record)).delta = -1
+    loss = {"faults": [], "nodes": [0, 2], "loss_time": 3}
+    run["events"].append({"kind": "rack_loss", "start": 0, "end": attempts[-1].end, **loss})
+    add_replica_event("tail_appended", 2, 1, takeover_group)
+
+
+def start_consumer_early(has_rebooted_replicas):
+    """Starts a consumer 20 records early, and makes it so slow that a reboot of its group's replicas would explain that."""
+    attempt = select_attempt(
+        "consume",
+        None,
+        lambda attempt: (
+            not attempt.status["has_position"]
+            and attempt.status["last_records"] is not None
+            and attempt.result.next_offset - len(attempt.result.records) > attempt.result.start_offset + 200
+            and attempt is next(other for other in attempts if other.session == attempt.session)
+        ),
+    )
+    attempt.status["last_records"] -= 20
+    attempt.end += 60
+    nodes = list(original.list_replica_nodes(attempt)) if has_rebooted_replicas else [8, 9]
+    run["events"] = [event for event in run["events"] if event["kind"] not in ("kill", "reboot")]
+    run["events"].append(create_event("reboot", attempt.start, nodes=nodes))
+
+
+def drop_flag_beside_old_node(has_failover):
+    attempt = next(
+        attempt
+        for attempt in attempts
+        if (attempt.code, attempt.transport) == ("OVERDRAFT", "client")
+        and attempt.request.min_copies < 2
+        and attempt.generation
+    )
+    attempt.result.logged, attempt.result.logged_on_one_copy, run["replica_events"] = False, False, []
+    run["events"].append(create_event("release", attempt.start + 1e-6, node=1, is_old=True))
+    if has_failover:
+        add_replica_event("fenced", attempt.end - 1e-6, 0, attempt.request.group)
+
+
+# (name, violation, mutation). A violation with the prefix "no " must be absent, because an exemption applies.
+EXEMPTION_CASES = [
+    ("slow leader", "no late_expiry", lambda: extend_hold_beside_slow_disk(True)),
+    ("other slow nodes", "late_expiry", lambda: extend_hold_beside_slow_disk(False)),
+    ("bypass", "no isolated_acknowledgement", lambda: acknowledge_without_witness("bypassed")),
+    ("former bypass", "isolated_acknowledgement", lambda: acknowledge_without_witness("bypassed", is_recent=False)),
+    ("former rejoin", "isolated_acknowledgement", lambda: acknowledge_without_witness("rejoined", is_recent=False)),
+    ("no tail", "isolated_acknowledgement", lambda: acknowledge_without_witness("bypassed", tail_protected=False)),
+    ("takeover", "no reversed_credit", lambda: reverse_credit(0)),
+    ("takeover of another group", "reversed_credit", lambda: reverse_credit(1)),
+    ("reboot of the replicas", "no wrong_consumer_start", lambda: start_consumer_early(True)),
+    ("reboot of other nodes", "wrong_consumer_start", lambda: start_consumer_early(False)),
+    ("failover beside 0.6.0", "no wrong_logged_flag", lambda: drop_flag_beside_old_node(True)),
+    ("pair beside 0.6.0", "wrong_logged_flag", lambda: drop_flag_beside_old_node(False)),
+]
+
+
 def run_case(name, expected, apply_mutation):
     """Returns the exit status of a child process: 0 for the expected verdict, 1 for another, 3 if the run lacks what the mutation changes."""
     try:
@@ -849,7 +950,7 @@ def run_case(name, expected, apply_mutation):
         print(f"SKIPPED {name or expected}: the run lacks a suitable attempt: {error!r}")
         return 3
     got = list(HistoryChecker(sys.argv[1], run, attempts, summaries).check_history())
-    is_correct = expected in got if expected else not got
+    is_correct = (expected.removeprefix("no ") in got) != expected.startswith("no ") if expected else not got
     print("ok    " if is_correct else "MISSED", f"expected {expected}, got {got}", name and f"({name})")
     return int(not is_correct)
 
@@ -857,7 +958,8 @@ def run_case(name, expected, apply_mutation):
 original = HistoryChecker(sys.argv[1], run, attempts, summaries)
 assert not original.check_history(), f"the unchanged run has the violations {list(original.violations)}"
 original_counts, statuses = original.counts, []
-cases = LOST_KEY_CASES if "--lost-keys" in sys.argv else [("", *mutation) for mutation in MUTATIONS + LEDGER_MUTATIONS]
+cases = [("", *mutation) for mutation in MUTATIONS + LEDGER_MUTATIONS] + EXEMPTION_CASES
+cases = LOST_KEY_CASES if "--lost-keys" in sys.argv else EXEMPTION_CASES if "--exemptions" in sys.argv else cases
 for case in cases:
     if not os.fork():
         os._exit(run_case(*case))

@@ -16,11 +16,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support import TWINLOG, ProcessCluster, create_stub, find_binary, get_error_name, grpc, log_pb2, wait_until
+from support import TWINLOG, ProcessCluster, find_binary, get_error_name, grpc, log_pb2, wait_until
 
 from bypass_episodes import BypassEpisodes
+from connections import create_stub, read_metrics
 from copy_episodes import RELAY_FAULTS, CopyEpisodes
 from model import LEDGER_PREFIX
+from replica_events import parse_replica_events
+from tls_episodes import TlsEpisodes
 
 SEED, DURATION_S, EPISODES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
 RANDOM, SCRIPT_DIRECTORY = random.Random(SEED), Path(__file__).parent
@@ -87,6 +90,7 @@ LOG_PATTERNS = {
     "salvage": r"are given up.*group_id=(?P<group>\d+) offsets=(?P<start_offset>\d+)\.\.(?P<end_offset>\d+)",
     "index_damage": r"key index is damaged.*group_id=(?P<group>\d+) error=(?P<length>\d+) bytes at position (?P<position>\d+) of (?P<file>[\w.]+)",
     "filter_damage": r"key filter is damaged.*group_id=(?P<group>\d+) error=(?P<length>\d+) bytes at position (?P<position>\d+) of (?P<file>[\w.]+)",
+    "barrier_timeout": r"the loss of this rack can reverse their credits",
     "prefix_repair": r"repaired entries from the peer.*group_id=(?P<group>\d+) first_index=1 ",
 }
 
@@ -99,7 +103,7 @@ class NotRestored(Exception):
     pass
 
 
-class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
+class FaultCluster(BypassEpisodes, CopyEpisodes, TlsEpisodes, ProcessCluster):
     random, copy_age_s, store_names = RANDOM, COPY_AGE_S, STORE_NAMES
 
     def __init__(self):
@@ -153,6 +157,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
         )
         part_count = 1 if self.old_names else int(os.environ.get("PART_COUNT", PART_RANDOM.choice([1, 2, 3])))
         self.backup_names = ["backup"] + [f"backup-{index}" for index in range(1, min(part_count, self.group_count))]
+        self.replica_events = []
         self.fault_nodes = None  # If set, faults select one of these nodes.
         self.log_positions, self.log_read_time, self.undetected_index_files = (
             [0] * len(self.endpoints),
@@ -207,6 +212,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
                 file.seek(self.log_positions[node])
                 lines = b"".join(file.read().rpartition(b"\n")[:2])
             self.log_positions[node] += len(lines)
+            for line in lines.decode(errors="replace").splitlines():
+                self.replica_events += parse_replica_events(line, node, start, time.monotonic())
             for line, (kind, pattern) in itertools.product(
                 lines.decode(errors="replace").splitlines(), LOG_PATTERNS.items()
             ):
@@ -260,6 +267,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
 
     def start_process(self, name, command, environment=None):
         with self.lock:
+            command += self.list_tls_flags(name) if command[0] == TWINLOG else []
             if name in self.old_names and command[0] == TWINLOG:
                 command[0] = find_binary("TWINLOG_0_6")
             if name.startswith("node"):
@@ -271,7 +279,11 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
     def run_command(self, *arguments, **options):
         if "node-0" in self.old_names and arguments[:2] == ("cluster", "init"):
             options["binary"] = find_binary("TWINLOG_0_6")
-        return super().run_command(*arguments, **options)
+        is_offline = arguments[0] == "dump" or arguments[:2] == ("backup", "verify")
+        return super().run_command(*arguments, *self.list_tls_flags("operator") * (not is_offline), **options)
+
+    def get_metrics(self, node_id):
+        return read_metrics(self.get_metrics_address(node_id))
 
     def change_release(self, name, is_old):
         self.old_names.add(name) if is_old else self.old_names.discard(name)
@@ -440,6 +452,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
                         "--endpoints",
                         ",".join(self.endpoints),
                         *self.store_flags,
+                        *self.list_tls_flags("operator"),
                     ],
                     stdout=subprocess.DEVNULL,
                     stderr=subprocess.DEVNULL,
@@ -660,6 +673,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, ProcessCluster):
             start,
             lost_records=self.status["lost_records"],
             status_time=self.status_time,
+            placements=self.list_placements(),
             undetected_index_damage_nodes=nodes,
         )
 
@@ -1601,6 +1615,8 @@ def run_history():
     )  # Inherited, so that a process survives the signal before it has a handler.
     with FaultCluster() as cluster:
         directory, load = cluster.directory, None
+        if "TLS" in os.environ or "certificates" in EPISODES:
+            cluster.enable_tls()
         for node in cluster.node_ids if DISK_MB else ():
             (directory / f"node-{node}").mkdir()
             subprocess.run(
@@ -1631,6 +1647,7 @@ def run_history():
             "window_s": RANDOM.choice([604800, 604800, 15, 4]),
             "wall_offset_s": time.time() - time.monotonic(),
             "store": STORE,
+            "has_tls": "HISTORY_TLS_HOST" in os.environ,
             "has_ledger": os.environ.get("LEDGER") != "0",
             "has_holding_cursor": RANDOM.random() < 0.6,
             "has_backup": RANDOM.random() < 0.6,
@@ -1649,6 +1666,7 @@ def run_history():
         )
         if not cluster.old_names:
             cluster.declare_ledger()
+        cluster.require_settled()
         stop_event = threading.Event()
         log_watcher = threading.Thread(target=cluster.watch_logs, args=[stop_event])
         log_watcher.start()
@@ -1701,7 +1719,9 @@ def run_history():
                 :2
             ]:
                 cluster.log_event("bad_log_line", name=path.name, line=line[:700])
-        (directory / "run.json").write_text(json.dumps({"settings": settings, "events": cluster.events}))
+        (directory / "run.json").write_text(
+            json.dumps({"settings": settings, "events": cluster.events, "replica_events": cluster.replica_events})
+        )
         print("settings:", *cluster.settings)
         print(f"seed {SEED} {EPISODES} nodes={len(cluster.endpoints)} groups={cluster.group_count} {STORE} {directory}")
         status = subprocess.run([sys.executable, SCRIPT_DIRECTORY / "check.py", directory]).returncode

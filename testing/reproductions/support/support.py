@@ -190,9 +190,9 @@ def load_keys(address, key_count, value_bytes, timeout_s=600):
         list(executor.map(append_keys, range(0, key_count, 1000)))
 
 
-def fetch_metrics(address):
+def fetch_metrics(address, scheme="http", opener=HTTP):
     """Returns the metrics at address by name, without the prefix twinlog_."""
-    text = HTTP.open(f"http://{address}/metrics", timeout=10).read().decode()
+    text = opener.open(f"{scheme}://{address}/metrics", timeout=10).read().decode()
     pairs = (line.rsplit(" ", 1) for line in text.splitlines() if line.startswith("twinlog_"))
     return {name.removeprefix("twinlog_"): float(value) for name, value in pairs}
 
