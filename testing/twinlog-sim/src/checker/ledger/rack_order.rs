@@ -14,6 +14,8 @@ use twinlog_shard::Shard;
 use crate::checker::{Checker, GroupModel, History};
 use crate::{Violation, violation::require};
 
+type PositionRange = (Bound<LogPosition>, Bound<LogPosition>);
+
 /// Each array has an element for each rack.
 #[derive(Default)]
 pub(in crate::checker) struct RackOrder {
@@ -22,7 +24,7 @@ pub(in crate::checker) struct RackOrder {
     /// By group: the offset up to which the credits are checked.
     checked_offsets: BTreeMap<u32, [u64; 2]>,
     /// By group and rack: the positions of the entries that a replica has appended from a tail in the other rack.
-    takeover_ranges: BTreeMap<(GroupId, usize), Vec<(Bound<LogPosition>, Bound<LogPosition>)>>,
+    takeover_ranges: BTreeMap<(GroupId, usize), Vec<PositionRange>>,
     /// By node: its count of barriers that have timed out.
     timeout_counts: BTreeMap<NodeId, u64>,
     /// The debits up to this time are excused, because a barrier has timed out or a node was at format version 6.
