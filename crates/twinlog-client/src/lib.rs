@@ -68,7 +68,8 @@ pub mod dispatcher;
 mod driver;
 
 pub use client::{
-    Client, Consumer, CursorCommitter, GroupSnapshot, Ledger, RecordFilter, Snapshot, Subscription, TrialBalance,
+    AccountChanges, BalanceLimits, ChangeSource, Client, Consumer, CursorCommitter, GroupSnapshot, Ledger,
+    RecordFilter, Snapshot, Subscription, TrialBalance, open_statement,
 };
 pub use config::ClientConfig;
 // Public only for the commands of the operator.
@@ -77,14 +78,15 @@ pub use driver::download_metadata;
 pub use twinlog_net::{Network, TlsOptions};
 pub use twinlog_proto::limits;
 pub use twinlog_proto::v1::{
-    Account, AccountChange, AccountState, AppendReply, AppendRequest, BalanceChange, Change, ChannelPosition,
-    ClusterMetadata, CommitCursorReply, CommitCursorRequest, CommitStage, Condition, ConsumeReply, ConsumeRequest,
-    Credit, CreditState, Cursor, Debit, DeleteCursorReply, DeleteCursorRequest, Error, ErrorCode, FailedBalance,
-    GetLeaderReply, GetLeaderRequest, GetReply, GetRequest, GroupPosition, Header, HistoryCursor, HistoryReply,
-    HistoryRequest, Hold, KeyResult, LedgersReply, LedgersRequest, ListCreditsReply, ListCreditsRequest,
-    ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit, Outcome, Payer, Payment, ReadReply,
-    ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader, RequestOutcome, ScanCursor, ScanReply,
-    ScanRequest, ScanScope, SealReply, SealRequest, SlowStages, StoppedChannel, SubscribeRequest, SystemRecord,
-    Transfer, TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult,
-    ledgers_request::Change as LedgerChange, system_record::Row as SystemRow, transfer::Funding,
+    Account, AccountBalance, AccountChange, AccountState, AppendReply, AppendRequest, BalanceChange, BalanceTotal,
+    BalancesReply, BalancesRequest, Change, ChannelPosition, ClusterMetadata, CommitCursorReply, CommitCursorRequest,
+    CommitStage, Condition, ConsumeReply, ConsumeRequest, Credit, CreditState, Cursor, Debit, DeleteCursorReply,
+    DeleteCursorRequest, Error, ErrorCode, FailedBalance, GetLeaderReply, GetLeaderRequest, GetReply, GetRequest,
+    GroupPosition, Header, HistoryCursor, HistoryReply, HistoryRequest, Hold, KeyResult, LedgersReply, LedgersRequest,
+    ListCreditsReply, ListCreditsRequest, ListCursorsReply, ListCursorsRequest, NewHold, NewRecord, OutboxCredit,
+    Outcome, Payer, Payment, ReadReply, ReadRequest, ReconcileReply, ReconcileRequest, Record, ReplyHeader,
+    RequestOutcome, ScanCursor, ScanReply, ScanRequest, ScanScope, SealReply, SealRequest, SlowStages, StatementLine,
+    StatementLineKind, StatementReply, StatementRequest, StoppedChannel, SubscribeRequest, SystemRecord, Transfer,
+    TrimReply, TrimRequest, call::Request, call_reply::Result as CallResult, ledgers_request::Change as LedgerChange,
+    system_record::Row as SystemRow, transfer::Funding,
 };

@@ -72,6 +72,8 @@ impl Request {
             Self::Append(append) => append.records.iter().any(|record| record.account.is_some()).then_some("account"),
             Self::Get(get) => (!get.idempotency_keys.is_empty()).then_some("idempotency_keys"),
             Self::Ledgers(request) => request.change.is_some().then_some("a ledger"),
+            Self::Read(read) => read.by_logical_time.then_some("by_logical_time"),
+            Self::Seal(seal) => seal.only_past.then_some("only_past"),
             _ => None,
         }
     }

@@ -162,7 +162,9 @@ impl From<Record> for api::Record {
         if attributes.is_system {
             let system_record = SystemRecord::parse(&key, &value, is_tombstone).ok();
             let row = system_record.and_then(|system_record| system_record.to_api_row(offset, &key, &value));
-            return Self { system: Some(api::SystemRecord { row }.into()), ..record };
+            let previous_offset = attributes.change.and_then(|change| change.previous_offset);
+            let previous_offset = previous_offset.filter(|_| matches!(row, Some(api::system_record::Row::Hold(_))));
+            return Self { system: Some(api::SystemRecord { row }.into()), previous_offset, ..record };
         }
         Self {
             key,

@@ -80,6 +80,29 @@ pub struct ScanQuery {
     pub limits: ReadLimits,
 }
 
+/// The time from which a search selects records. Neither kind decreases within a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StartTime {
+    TimestampMs(u64),
+    /// A record's logical time is at least its timestamp.
+    LogicalTime(u64),
+}
+
+impl StartTime {
+    pub(crate) fn get_time_ms(self) -> u64 {
+        let (Self::TimestampMs(time_ms) | Self::LogicalTime(time_ms)) = self;
+        time_ms
+    }
+
+    /// Returns whether a record with these times precedes the start.
+    pub fn is_after(self, timestamp_ms: u64, logical_time: u64) -> bool {
+        match self {
+            Self::TimestampMs(start_ms) => timestamp_ms < start_ms,
+            Self::LogicalTime(start_time) => logical_time < start_time,
+        }
+    }
+}
+
 /// Selects one page of a key's history.
 #[derive(Clone, Debug)]
 pub struct HistoryQuery {

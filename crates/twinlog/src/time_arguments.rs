@@ -4,6 +4,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use chrono::DateTime;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::TimeZone;
+
+use crate::arguments::UsageError;
 
 /// A lower number is a time before 1974, and probably Unix seconds or a date without hyphens.
 const MIN_UNIX_MS: u64 = 100_000_000_000;
@@ -40,6 +44,44 @@ pub fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
     let parse_with_suffix = |suffix| parse_unix_time(&format!("{text}{suffix}")).ok();
     let utc_time = ["Z", "T00:00:00Z"].into_iter().find_map(parse_with_suffix);
     Ok(utc_time.map_or_else(|| parse_unix_time(text), Ok)?.as_nanos().div_ceil(1_000_000) as u64)
+}
+
+/// Selects the time zone of a command's arguments and output.
+#[derive(clap::Args)]
+pub struct TimeZoneArguments {
+    /// The zone of the times that have no UTC offset, and of those in the output, such as Europe/Berlin
+    #[arg(long, value_name = "ZONE", default_value = "UTC", value_parser = TimeZone::get)]
+    time_zone: TimeZone,
+}
+
+impl TimeZoneArguments {
+    /// Like [`parse_time_ms`] for the value of `flag`, but a date and a time without an offset are in this zone.
+    pub fn parse_time_ms(&self, flag: &str, text: &str) -> Result<u64, UsageError> {
+        self.parse_local_time_ms(text).map_err(|error| UsageError::new(format!("{flag} is {text:?}: {error:#}")))
+    }
+
+    fn parse_local_time_ms(&self, text: &str) -> anyhow::Result<u64> {
+        let is_local = |pieces: &Pieces<'_>| pieces.offset().is_none() && pieces.time_zone_annotation().is_none();
+        let Some(pieces) = Pieces::parse(text).ok().filter(|pieces| text.contains('-') && is_local(pieces)) else {
+            return parse_time_ms(text);
+        };
+        let timestamp = match pieces.time() {
+            // A day starts once, also if the clocks change at midnight.
+            None => pieces.date().to_zoned(self.time_zone.clone())?.timestamp(),
+            Some(time) => (self.time_zone.to_ambiguous_timestamp(pieces.date().to_datetime(time)).unambiguous().ok())
+                .context("the clocks of the zone skip or repeat this time: add its UTC offset")?,
+        };
+        parse_time_ms(&timestamp.to_string())
+    }
+
+    /// Returns `time_ms` in RFC 3339 with the zone's offset, or as a number if it is after the year 9999.
+    pub fn format_time(&self, time_ms: u64) -> String {
+        let timestamp = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+        let format = |timestamp: jiff::Timestamp| {
+            format!("{:.3}", timestamp.display_with_offset(self.time_zone.to_offset(timestamp)))
+        };
+        timestamp.map_or_else(|| time_ms.to_string(), format)
+    }
 }
 
 /// Parses the time of a snapshot, or its age, into Unix milliseconds.
@@ -101,6 +143,27 @@ mod tests {
         }
         let text = "2027-01-31T08:00:00.0005Z";
         assert_eq!((parse_time_ms(text).unwrap(), parse_snapshot_time_ms(text).unwrap()), (UNIX_MS + 1, UNIX_MS));
+    }
+
+    #[test]
+    fn local_times_follow_the_zone_and_are_never_guessed() {
+        for (zone, text, expected_time) in [
+            ("Europe/Berlin", "2027-03-28", Some("2027-03-28T00:00:00.000+01:00")),
+            ("Europe/Berlin", "2027-03-29", Some("2027-03-29T00:00:00.000+02:00")),
+            ("Europe/Berlin", "2027-01-31 18:00", Some("2027-01-31T18:00:00.000+01:00")),
+            ("Europe/Berlin", "2027-01-31T08:00:00Z", Some("2027-01-31T09:00:00.000+01:00")),
+            ("Europe/Berlin", "1801382400240", Some("2027-01-31T09:00:00.240+01:00")),
+            ("Europe/Berlin", "2027-10-31T02:30:00+01:00", Some("2027-10-31T02:30:00.000+01:00")),
+            ("America/Sao_Paulo", "2018-11-04", Some("2018-11-04T01:00:00.000-02:00")),
+            ("Europe/Berlin", "2027-03-28T02:30", None),
+            ("Europe/Berlin", "2027-10-31T02:30", None),
+            ("Europe/Berlin", "20270131", None),
+            ("Europe/Berlin", "01/02/2027", None),
+        ] {
+            let arguments = TimeZoneArguments { time_zone: TimeZone::get(zone).unwrap() };
+            let time = arguments.parse_time_ms("--at", text).ok().map(|time_ms| arguments.format_time(time_ms));
+            assert_eq!(time.as_deref(), expected_time, "{text}");
+        }
     }
 
     #[test]

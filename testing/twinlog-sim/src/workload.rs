@@ -40,6 +40,7 @@ pub(crate) fn draw_request(
             Request::Read(ReadRequest {
                 known_two_copy_offset: None,
                 from_time: 0,
+                by_logical_time: false,
                 group,
                 from_offset: choose(random, &[any_offset, any_offset, end_offset]),
                 max_records: choose(random, &[0, 1, 20]),

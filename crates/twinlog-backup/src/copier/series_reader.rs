@@ -230,7 +230,7 @@ impl SeriesReader {
         let (group, generation) = (self.client.group, part.series.generation);
         // A further copy is needed most during a repair. Release 0.5.0 rejects this field, but never reports such a copy.
         let allow_corrupt_copy = part.status.has_corrupt_copy;
-        let request = SealRequest { group, logical_time, generation, no_forward: false, allow_corrupt_copy };
+        let request = SealRequest { group, logical_time, generation, allow_corrupt_copy, ..SealRequest::default() };
         let _: SealReply = self.client.send_request(request).await?;
         part.end_index = u64::MAX;
         Ok(())

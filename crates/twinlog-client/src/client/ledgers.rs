@@ -102,7 +102,7 @@ impl Client {
         }
     }
 
-    async fn send_ledgers_request(&self, request: LedgersRequest) -> Result<LedgersReply, Error> {
+    pub(super) async fn send_ledgers_request(&self, request: LedgersRequest) -> Result<LedgersReply, Error> {
         self.execute(request, self.timeout).await.try_into()
     }
 }

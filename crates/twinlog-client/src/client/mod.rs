@@ -1,9 +1,12 @@
 //! The public handle.
 
+mod balances;
 mod consumer;
 mod group_changes;
 mod ledgers;
+mod past;
 mod snapshot;
+mod statement;
 mod subscription;
 mod transfers;
 
@@ -15,9 +18,11 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 
+pub use self::balances::BalanceLimits;
 pub use self::consumer::{Consumer, CursorCommitter};
 pub use self::ledgers::Ledger;
 pub use self::snapshot::{GroupSnapshot, RecordFilter, Snapshot, TrialBalance};
+pub use self::statement::{AccountChanges, ChangeSource, open_statement};
 pub use self::subscription::Subscription;
 use crate::dispatcher::Submission;
 use crate::driver::{Driver, fetch_metadata, request_from_connected_nodes};

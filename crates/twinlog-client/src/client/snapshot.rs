@@ -10,12 +10,12 @@ use twinlog_proto::limits::MAX_GET_KEYS;
 
 use super::transfers::{HoldTable, PAGE_RECORD_COUNT};
 use crate::{
-    Client, Error, ErrorCode, GetRequest, Hold, OutboxCredit, ReadReply, ReadRequest, Record, ScanReply, ScanRequest,
-    ScanScope, SealReply, SealRequest, SystemRow,
+    Client, Error, ErrorCode, GetRequest, Hold, ListCreditsReply, ListCreditsRequest, OutboxCredit, ReadReply,
+    ReadRequest, Record, ScanReply, ScanRequest, ScanScope, SealReply, SealRequest, SystemRow,
 };
 
 /// The groups that have a small call at a time.
-const CONCURRENT_CALL_COUNT: usize = 512;
+pub(super) const CONCURRENT_CALL_COUNT: usize = 512;
 
 /// The state of all groups at one logical time.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -135,7 +135,8 @@ impl RecordFilter {
 }
 
 impl Client {
-    /// Makes a group's part of the snapshot at a logical time final. With TLS, this needs the role `operator`.
+    /// Makes a group's part of the snapshot at a logical time final. With TLS, this needs `only_past` or the role
+    /// `operator`.
     pub async fn seal(&self, request: SealRequest) -> Result<SealReply, Error> {
         self.execute(request, self.timeout).await.try_into()
     }
@@ -191,6 +192,26 @@ impl Client {
         let only_balances = self.get_metadata().allows_format_version(ClusterVersion::V7);
         let selection = ScanRequest { prefix: key_prefix.into(), only_balances, ..ScanRequest::default() };
         self.visit_selection(selection, visit_records).await
+    }
+
+    /// Fails unless the caller may read `prefix`. The records that a reply has hidden may otherwise have that prefix.
+    pub(super) async fn check_prefix_grant(&self, group: u32, prefix: &Bytes) -> Result<(), Error> {
+        let result = if prefix.is_empty() {
+            let request = ListCreditsRequest { group, from_sequence: u64::MAX, ..Default::default() };
+            ListCreditsReply::try_from(self.execute(request, self.timeout).await).map(|list| !list.redacted)
+        } else {
+            // The key that equals the prefix needs the same grant as a scan, and costs less.
+            self.get(GetRequest { group: Some(group), ..GetRequest::new([prefix.clone()]) }).await.map(|_| true)
+        };
+        match result {
+            Ok(true) => Ok(()),
+            Err(error) if error.code() != ErrorCode::PermissionDenied => Err(error),
+            _ => {
+                let prefix = prefix.escape_ascii();
+                let message = format!("the grant to read the prefix \"{prefix}\" is missing or has been withdrawn");
+                Err(Error::not_applied(ErrorCode::PermissionDenied, message))
+            }
+        }
     }
 
     async fn visit_selection<E: From<Error>>(
@@ -310,7 +331,7 @@ impl GroupReader {
     async fn list_credits(mut self) -> Result<Self, Error> {
         let list = self.client.list_pending_credits(self.group).await?;
         if list.redacted {
-            self.check_prefix_grant().await?;
+            self.client.check_prefix_grant(self.group, &self.key_prefix).await?;
         }
         self.apply_records(list.records);
         self.listed_end_offset = list.end_offset;
@@ -357,7 +378,7 @@ impl GroupReader {
                 return Err(Error::not_applied(ErrorCode::OffsetOutOfRange, message).into());
             }
             if records.iter().any(|record| record.redacted) {
-                self.check_prefix_grant().await?;
+                self.client.check_prefix_grant(self.group, &self.key_prefix).await?;
             }
             let record_count = records.partition_point(|record| record.logical_time <= self.logical_time);
             self.snapshot.end_offset += record_count as u64;
@@ -371,21 +392,6 @@ impl GroupReader {
             visit_records(group, records)?;
         }
         Ok(self)
-    }
-
-    /// Fails if the caller may no longer read `key_prefix`, so that the records which a reply has hidden may have it.
-    async fn check_prefix_grant(&self) -> Result<(), Error> {
-        let message = format!("group {}: the grant to read the snapshot's prefix has been withdrawn", self.group);
-        let withdrawal = Error::not_applied(ErrorCode::PermissionDenied, message);
-        if self.key_prefix.is_empty() {
-            return Err(withdrawal);
-        }
-        // The key that equals the prefix needs the same grant as a scan, and costs less.
-        let request = GetRequest { group: Some(self.group), ..GetRequest::new([self.key_prefix.clone()]) };
-        match self.client.get(request).await {
-            Err(error) if error.code() == ErrorCode::PermissionDenied => Err(withdrawal),
-            result => result.map(drop),
-        }
     }
 
     fn record_two_copy_offset(&mut self, two_copy_offset: u64) {

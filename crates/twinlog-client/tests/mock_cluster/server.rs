@@ -75,6 +75,8 @@ type CallOutcome<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
 impl Log for MockNode {
+    type ReadBalancesStream = futures::stream::Empty<Result<BalancesReply, Status>>;
+    type ReadStatementStream = futures::stream::Empty<Result<StatementReply, Status>>;
     type SubscribeStream = BoxStream<'static, Result<ReadReply, Status>>;
     type BatchStream = BoxStream<'static, Result<BatchReply, Status>>;
 
@@ -121,6 +123,14 @@ impl Log for MockNode {
     }
 
     async fn subscribe(&self, _: tonic::Request<SubscribeRequest>) -> CallOutcome<Self::SubscribeStream> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
+    async fn read_balances(&self, _: tonic::Request<BalancesRequest>) -> CallOutcome<Self::ReadBalancesStream> {
+        Err(Status::unimplemented("the client must use Batch"))
+    }
+
+    async fn read_statement(&self, _: tonic::Request<StatementRequest>) -> CallOutcome<Self::ReadStatementStream> {
         Err(Status::unimplemented("the client must use Batch"))
     }
 

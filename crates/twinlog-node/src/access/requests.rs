@@ -77,6 +77,8 @@ fn get_permission(request: &Request) -> Permission {
         Request::CommitCursor(commit) if commit.name == REMAINDER_CURSOR_NAME => Permission::Trim,
         Request::DeleteCursor(deletion) if deletion.name == REMAINDER_CURSOR_NAME => Permission::Trim,
         Request::Ledgers(ledgers) if ledgers.change.is_some() => Permission::Trim,
+        // A seal of the future would move later payments across the end of a day.
+        Request::Seal(seal) if seal.only_past => Permission::Read,
         Request::Ledgers(_)
         | Request::Get(_)
         | Request::Read(_)

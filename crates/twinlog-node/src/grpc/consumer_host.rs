@@ -1,4 +1,4 @@
-//! The thread and the client that all `Consume` streams of a node share.
+//! The thread and the client that all streams of `Consume`, `ReadBalances` and `ReadStatement` of a node share.
 
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;

@@ -19,6 +19,7 @@ use super::{
     framing::{MessageReader, attach_charge, check_encoding, encode_message, parse_timeout_ms},
     metadata_replies::MetadataRequest,
     origin::Origin,
+    reports::{spawn_balances, spawn_statement},
     schema::HasSchema,
     subscription::serve_subscription,
     writer::{MessageWriter, StreamClosed, refuse_request},
@@ -98,6 +99,8 @@ fn serve_unscheduled_method(method: &str, headers: &HeaderMap, mut stream: CallS
     match method {
         "Subscribe" => spawner.spawn_task(serve_subscription(stream)),
         "Consume" => spawn_consumer(stream),
+        "ReadBalances" => spawn_balances(stream),
+        "ReadStatement" => spawn_statement(stream),
         "Batch" => {
             let origin = Origin::from_request(headers, stream.caller.get_connection_info().role);
             spawner.spawn_task(serve_batch(stream, origin, headers.contains_key(twinlog_net::PROGRESS_HEADER)))

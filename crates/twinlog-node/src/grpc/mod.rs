@@ -21,6 +21,7 @@ mod other_services;
 mod pause_monitor;
 mod read_limit;
 mod reads;
+mod reports;
 mod routing;
 mod schema;
 mod subscription;

@@ -38,6 +38,8 @@ macro_rules! implement_has_schema {
 implement_has_schema!(Call, AppendRequest, GetRequest, ReadRequest, ScanRequest, HistoryRequest, TrimRequest);
 implement_has_schema!(ConsumeRequest, CommitCursorRequest, ListCursorsRequest, DeleteCursorRequest);
 implement_has_schema!(
+    BalancesRequest,
+    StatementRequest,
     SealRequest,
     LedgersRequest,
     ListCreditsRequest,

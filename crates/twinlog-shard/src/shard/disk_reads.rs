@@ -134,8 +134,11 @@ impl Shard {
     ) {
         let (context, from_time) = (&mut self.context, call.request.from_time);
         let records = result.iter().filter(|_| from_time != 0).flat_map(RecordPage::iterate_records);
-        let last_early_offset =
-            records.take_while(|record| record.attributes.timestamp_ms < from_time).last().map(|record| record.offset);
+        let start_time = Group::get_start_time(&call.request);
+        let last_early_offset = records
+            .take_while(|record| start_time.is_after(record.attributes.timestamp_ms, record.attributes.logical_time))
+            .last()
+            .map(|record| record.offset);
         let Some((last_early_offset, header)) = last_early_offset.zip(reply.header) else {
             return context.finish_read(call, reply, result);
         };

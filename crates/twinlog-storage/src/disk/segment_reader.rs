@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use twinlog_consensus::Entry;
-use twinlog_state_machine::summarize_entry;
+use twinlog_state_machine::{Command, get_command};
 
 use super::data_file::ExtentReader;
 use super::key_directory::{BucketHeader, DirectoryKey, get_header_distance};
 use super::segment::{Block, INDEX_ROW_BYTES, Segment, read_index};
 use super::{Disk, ReadError};
-use crate::OpenMode;
 use crate::codec::{DecodeError, decode_entries};
+use crate::{OpenMode, StartTime};
 
 pub(crate) struct SegmentReader {
     segment: Segment,
@@ -67,16 +67,17 @@ impl SegmentReader {
         entries.map_err(|error| self.segment.extent.describe_corruption(error))
     }
 
-    /// Returns the offset after the last record whose timestamp is below `timestamp_ms`.
-    pub fn find_offset_at_time(&self, timestamp_ms: u64) -> Result<u64, ReadError> {
+    /// Returns the offset after the last record that precedes `time`.
+    pub fn find_offset_at_time(&self, time: StartTime) -> Result<u64, ReadError> {
         let (mut offsets, mut result) = (self.first_offset..self.segment.end_offset, self.first_offset);
         while !offsets.is_empty() {
             let middle_offset = offsets.start.midpoint(offsets.end - 1);
             let entries = self.read_block(self.find_block(middle_offset))?;
-            let appends = entries.iter().map(summarize_entry).filter_map(|entry| entry.offsets.zip(entry.timestamp_ms));
             let mut next_offsets = middle_offset + 1..offsets.end;
-            for (append_offsets, append_ms) in appends {
-                if append_ms >= timestamp_ms {
+            for command in entries.iter().filter_map(get_command) {
+                let Command::Append { header, records } = command else { continue };
+                let append_offsets = records.get_offsets();
+                if !time.is_after(header.timestamp_ms, header.get_logical_time()) {
                     next_offsets = offsets.start..append_offsets.start.min(middle_offset);
                     break;
                 }

@@ -46,7 +46,11 @@ impl TestNode {
     }
 
     pub fn find_offset_at_time(&mut self, timestamp_ms: u64) -> Result<u64, StorageError> {
-        let lookup = self.storage.find_offset_at_time(GROUP, timestamp_ms).unwrap();
+        self.find_start_offset(twinlog_storage::StartTime::TimestampMs(timestamp_ms))
+    }
+
+    fn find_start_offset(&mut self, time: twinlog_storage::StartTime) -> Result<u64, StorageError> {
+        let lookup = self.storage.find_offset_at_time(GROUP, time).unwrap();
         let extract =
             |event: &Event| if let Event::OffsetFound { result, .. } = event { Some(result.clone()) } else { None };
         self.wait_for_read(lookup, extract)
@@ -131,6 +135,34 @@ fn time_after_the_last_trimmed_record_is_not_trimmed() {
         let is_trimmed =
             [0, 1].map(|delay_ms| node.read_statement(GROUP, b"a", trimmed_ms + delay_ms..9000).is_trimmed);
         assert_eq!(is_trimmed, [true, false]);
+    }
+}
+
+/// A fast clock of another group keeps the logical times ahead of the timestamps for several segments.
+#[test]
+fn search_by_logical_time_is_exact_in_memory_on_disk_and_after_a_trim() {
+    let mut node = TestNode::open_with_config(&SimulatedFileSystem::default(), StorageConfig::new_for_simulation(), 0);
+    let mut log = node.create_group(GROUP);
+    let get_logical_time = |offset: u64| if offset < 300 { 1000 + offset } else { 5000 + offset / 100 };
+    for offset in 0..1500 {
+        let header = twinlog_state_machine::CommandHeader::new(twinlog_core::StoredVersion::V5, 1000 + offset);
+        let record = RecordRef { value: &[1; 100], ..RecordRef::default() };
+        let header = header.with_min_logical_time(get_logical_time(offset));
+        let command = CommandEncoder::default().encode_append(header, offset, [record].into_iter());
+        node.commit_entry(GROUP, log.push_command(command));
+    }
+    for start_offset in [0, 300, 700, 1500] {
+        node.trim_group(GROUP, &mut log, start_offset);
+        for time in (990..2600).step_by(7).chain(5000..5020) {
+            let expected_offset = (0..1500).take_while(|offset| get_logical_time(*offset) < time).count() as u64;
+            let offset = node.find_start_offset(twinlog_storage::StartTime::LogicalTime(time)).unwrap();
+            let is_trimmed = offset < start_offset && expected_offset < start_offset;
+            assert!(
+                offset == expected_offset || is_trimmed,
+                "time {time}: offset {offset}, expected {expected_offset}"
+            );
+        }
+        node.run_for(std::time::Duration::from_secs(60));
     }
 }
 

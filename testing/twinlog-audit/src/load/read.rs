@@ -27,6 +27,7 @@ impl Load {
             ReadRequest {
                 known_two_copy_offset: None,
                 from_time: 0,
+                by_logical_time: false,
                 group: group.id,
                 from_offset,
                 max_records: rng.random_range(1..8),

@@ -8,7 +8,7 @@ use twinlog_proto::limits::{DEFAULT_READ_BYTES, DEFAULT_READ_RECORDS, MAX_REPLY_
 use twinlog_proto::v1::call::Request;
 use twinlog_proto::v1::{self as api, ErrorCode};
 use twinlog_state_machine::{IndexKey, IndexQuery, RowKey};
-use twinlog_storage::{Lookup, ReadLimits, RecordLimits, StorageError};
+use twinlog_storage::{Lookup, ReadLimits, RecordLimits, StartTime, StorageError};
 
 use crate::background::BackgroundTask;
 use crate::calls::{Call, Caller, DiskRead, LongPoll, UnconfirmedRead, convert_storage_error};
@@ -141,6 +141,11 @@ impl Group {
         }
     }
 
+    /// Returns the `from_time` of `request`.
+    pub fn get_start_time(&api::ReadRequest { from_time, by_logical_time, .. }: &api::ReadRequest) -> StartTime {
+        if by_logical_time { StartTime::LogicalTime(from_time) } else { StartTime::TimestampMs(from_time) }
+    }
+
     /// Continues a read whose `from_time` corresponds to `offset`. If that is the end of the log, its wait continues.
     pub fn serve_read_from_time(
         &mut self,
@@ -183,7 +188,7 @@ impl Group {
         }
         if request.from_time != 0 {
             let (call, header) = (Call { caller, request }, self.create_header(context));
-            return match context.storage.find_offset_at_time(self.id, request.from_time) {
+            return match context.storage.find_offset_at_time(self.id, Self::get_start_time(&request)) {
                 Ok(Lookup::Pending(read_id)) => {
                     context.calls.add_disk_read(read_id, self.id, DiskRead::Offset { call, header })
                 }

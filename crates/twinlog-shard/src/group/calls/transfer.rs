@@ -87,6 +87,12 @@ impl Group {
             return self.reject_after_confirmation(context, caller, error);
         }
         let (state, header) = (self.get_leader_state(), self.create_header(context));
+        let unix_ms = context.clock.estimate_unix_ms(context.now);
+        if request.only_past && request.logical_time >= unix_ms {
+            let lead_ms = (request.logical_time - unix_ms).saturating_add(1);
+            let message = format!("the time is {lead_ms} ms in the future by the leader's clock");
+            return context.refuse_call(caller, api::Error::invalid_argument(message).with_header(header));
+        }
         let reply = Reply::Seal(api::SealReply { header: Some(header), end_offset: state.get_next_offset() });
         let mut index = Some(self.replica.get_log().get_last_index());
         if state.get_logical_time() <= request.logical_time {

@@ -4,7 +4,8 @@ use twinlog_consensus::{Entry, GroupId, LogIndex};
 use twinlog_state_machine::{IndexQuery, IndexValue, KeyHistory};
 
 use crate::{
-    HistoryQuery, KeyDetail, LatestRecord, Lookup, ReadId, RecordLimits, RecordPage, ScanQuery, Storage, StorageError,
+    HistoryQuery, KeyDetail, LatestRecord, Lookup, ReadId, RecordLimits, RecordPage, ScanQuery, StartTime, Storage,
+    StorageError,
 };
 
 impl Storage {
@@ -88,10 +89,10 @@ impl Storage {
         self.reads.read_history(&mut self.context, group_id, query)
     }
 
-    /// Returns the offset after the last stored record whose timestamp is below `timestamp_ms`. It is below the start
+    /// Returns the offset after the last stored record that precedes `time`. It is below the start
     /// offset if a trimmed record may not be that old. [`crate::Event::OffsetFound`] delivers a pending one.
-    pub fn find_offset_at_time(&mut self, group_id: GroupId, timestamp_ms: u64) -> Result<Lookup<u64>, StorageError> {
-        self.reads.find_offset_at_time(&mut self.context, group_id, timestamp_ms)
+    pub fn find_offset_at_time(&mut self, group_id: GroupId, time: StartTime) -> Result<Lookup<u64>, StorageError> {
+        self.reads.find_offset_at_time(&mut self.context, group_id, time)
     }
 
     /// Drops the reads that wait for a thread and meet `is_cancelled`, and returns their IDs. They get no event.

@@ -15,7 +15,7 @@ use crate::disk::key_run::{KeyHash, KeyHasher, find_versions};
 use crate::disk::layout::Layout;
 use crate::disk::layout::losses::LostRange;
 use crate::disk::{Disk, ReadFailure};
-use crate::{GroupLog, HistoryQuery};
+use crate::{GroupLog, HistoryQuery, StartTime};
 
 /// Bounds the entries of the memtable that the shard searches itself before each job.
 const MAX_SHARD_SEARCH_BYTES: usize = 8 << 10;
@@ -42,8 +42,8 @@ pub(super) struct HistoryRead {
 impl HistoryRead {
     pub fn new(query: HistoryQuery) -> Self {
         Self {
-            start_search: TimeSearch::new(query.timestamps_ms.start),
-            end_search: TimeSearch::new(query.timestamps_ms.end),
+            start_search: TimeSearch::new(StartTime::TimestampMs(query.timestamps_ms.start)),
+            end_search: TimeSearch::new(StartTime::TimestampMs(query.timestamps_ms.end)),
             query,
             searched_losses: None,
             history: None,

@@ -29,7 +29,7 @@ use crate::disk::layout::losses::LostOffsets;
 use crate::disk::{Disk, ReadErrorKind, ReadFailure};
 use crate::{
     Event, HistoryQuery, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth,
-    StorageError, WriteSequence,
+    StartTime, StorageError, WriteSequence,
 };
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -209,9 +209,9 @@ impl ReadQueue {
         &mut self,
         context: &mut Context,
         group_id: GroupId,
-        timestamp_ms: u64,
+        time: StartTime,
     ) -> Result<Lookup<u64>, StorageError> {
-        let mut search = TimeSearch::new(timestamp_ms);
+        let mut search = TimeSearch::new(time);
         match search.find_offset(context.replicas.get_log(group_id)?) {
             Some(offset) => Ok(Lookup::Ready(offset)),
             None => self.defer_read(context, group_id, Request::Offset(search)),

@@ -3,6 +3,7 @@
 pub mod accept_loss;
 pub mod account;
 pub mod append;
+pub mod balances;
 mod consume;
 pub mod credits;
 pub mod cursor;
@@ -25,6 +26,8 @@ mod record_format;
 pub mod repair;
 pub mod scan;
 mod scan_reader;
+pub mod statement;
+mod table;
 pub mod tail;
 pub mod transfer;
 pub mod transfer_format;
@@ -61,9 +64,17 @@ impl CommonArguments {
     /// Connects, and runs `command` on this thread. The client has its own thread, so it keeps its
     /// connections alive while `command` blocks on a pipe.
     fn run_with_client(&self, command: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        self.run_with_client_threads(1, command)
+    }
+
+    fn run_with_client_threads(
+        &self,
+        thread_count: usize,
+        command: impl AsyncFnOnce(Client) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         // A command for all groups connects to every node.
         twinlog_net::raise_open_file_limit();
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
         runtime.block_on(async { command(self.cluster.connect_client(self.timeout).await?).await })
     }
 }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use twinlog_net::{CertificateAuthority, Role};
 use twinlog_tools::wait::wait_until;
 
+use super::closes::{mark_time, read_close, stream_close, stream_statement};
 use super::history::create_transfer;
 use super::shell::Shell;
 use super::*;
@@ -394,4 +395,48 @@ async fn only_manage_changes_an_account_and_a_payee_sees_no_unreadable_payer() {
     assert!(!format!("{records:?}{history:?}").contains("secret"), "{records:?}{history:?}");
     assert_denied(team.client.get_outcome(0, "second").await);
     assert!(team.client.get_outcome(0, "eur/shop/refund").await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_only_role_closes_the_day_within_its_grants_and_cannot_seal_the_future() {
+    let cluster = SecureCluster::start().await;
+    let (owner, team) =
+        (cluster.create_team("payments", Role::Operator).await, cluster.create_team("audit", Role::ReadOnly).await);
+    owner.client.declare_ledger("eur/").await.unwrap();
+    for key in ["eur/shop", "eur/secret"] {
+        owner.client.append(create_append([NewRecord::open_account(key, -100)])).await.unwrap();
+    }
+    let pay = async |id| {
+        owner
+            .append_twice(create_transfer(id, Funding::Payer(Payer::new("eur/secret")), &[(0, "eur/shop", 6)], None))
+            .await
+            .unwrap()
+    };
+    pay("order").await;
+    let time = mark_time().await;
+    pay("later").await;
+    let close = read_close(&owner.client, time).await.unwrap();
+    let request = BalancesRequest { time, ..Default::default() };
+    assert_eq!(read_close(&team.client, time).await.unwrap(), close);
+    assert_eq!(stream_close(team.stub.clone(), request.clone()).await.unwrap(), close);
+    let seal = SealRequest { logical_time: time + 600_000, ..Default::default() };
+    assert_denied(team.client.seal(seal).await);
+    assert_refused(team.stub.clone().seal(SealRequest { only_past: true, ..seal }).await, ErrorCode::InvalidArgument);
+
+    cluster.change_access("grant audit read --prefix eur/shop");
+    for prefixes in [vec![], vec!["".into()], vec!["eur/shop".into(), "eur/secret".into()]] {
+        let request = BalancesRequest { prefixes, ..request.clone() };
+        assert_denied(team.client.read_balances(request.clone()).await);
+        assert_denied(stream_close(team.stub.clone(), request).await);
+    }
+    let request = BalancesRequest { prefixes: vec!["eur/shop".into()], ..request };
+    assert_eq!(team.client.read_balances(request.clone()).await.unwrap().accounts, close.accounts[1..]);
+    assert_eq!(stream_close(team.stub.clone(), request).await.unwrap().accounts, close.accounts[1..]);
+    let create_request =
+        |key: &'static str| StatementRequest { group: Some(0), key: key.into(), from_time: 0, to_time: time };
+    let statement = team.client.read_statement(create_request("eur/shop")).await.unwrap();
+    assert!(statement.closing_balance == 6 && !format!("{statement:?}").contains("secret"), "{statement:?}");
+    assert_eq!(stream_statement(team.stub.clone(), create_request("eur/shop")).await.unwrap(), statement);
+    assert_denied(team.client.read_statement(create_request("eur/secret")).await);
+    assert_denied(stream_statement(team.stub.clone(), create_request("eur/secret")).await);
 }

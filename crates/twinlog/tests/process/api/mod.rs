@@ -5,6 +5,7 @@ mod accounts;
 mod backups;
 mod calls;
 mod clocks;
+pub mod closes;
 mod commands;
 mod consumers;
 mod cursors;

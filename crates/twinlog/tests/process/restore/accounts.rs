@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use twinlog_client::*;
+use twinlog_tools::wait::wait_until;
 
 use super::fixture::{TestBackup, start_locked_cluster, wait_for_report};
-use crate::support::{TestCluster, read_retained_records};
+use crate::api::closes::{mark_time, read_close};
+use crate::support::{CONDITION_TIMEOUT, TestCluster, read_retained_records};
 
 /// Pays from group 0 to group 1, and returns the state of the credit.
 async fn pay(
@@ -50,6 +52,9 @@ async fn list_ledger_fields(client: &Client) -> Vec<String> {
 async fn restore_ledger(original: TestCluster) -> (TestCluster, Client) {
     let directory = TempDir::new().unwrap();
     let backup = TestBackup::new_in_directory(&directory);
+    let time = mark_time().await;
+    let expected_close = read_close(&original.connect_client().await, time).await.unwrap();
+    assert_eq!((&expected_close.totals[0].held_sum[..], &expected_close.totals[0].rejected_sum[..]), ("30", "60"));
     backup.copy_once(&original).await;
     let expected_fields = list_ledger_fields(&original.connect_client().await).await;
     drop(original);
@@ -62,7 +67,23 @@ async fn restore_ledger(original: TestCluster) -> (TestCluster, Client) {
     assert_eq!(change_account(&client, 1, NewRecord::put("eur/shop", "9")).await, Err(ErrorCode::InvalidArgument));
     assert_eq!(pay(&client, "later", "eur/alice", "eur/shop").await, Err(ErrorCode::AccountBlocked));
     assert_eq!(client.list_rejected_credits(1).await.unwrap()[0].debit.as_ref().unwrap().reference, "rejected");
+    // The restore moves the hold's deadline with a later record.
+    let has_moved_deadline = async || {
+        read_retained_records(&client, 0)
+            .await
+            .iter()
+            .any(|record| record.system.is_some() && record.previous_offset.is_some())
+    };
+    wait_until("the new deadline", CONDITION_TIMEOUT, has_moved_deadline).await.unwrap();
+    assert_eq!(read_close(&client, time).await.unwrap(), expected_close);
     client.void_hold("void", 0, "card").await.unwrap();
+    assert_eq!(read_close(&client, time).await.unwrap(), expected_close);
+    let request = StatementRequest { group: Some(0), key: "eur/alice".into(), from_time: time, to_time: 0 };
+    let statement = client.read_statement(request).await.unwrap();
+    assert_eq!(
+        (statement.opening_balance, statement.lines[0].kind(), statement.closing_balance),
+        (-90, StatementLineKind::Void, -60)
+    );
     let mut reply = client.get(GetRequest { group: Some(0), ..GetRequest::new(["eur/alice"]) }).await.unwrap();
     let alice = reply.results.remove(0).record.unwrap();
     let expected_account = Account { state: AccountState::Frozen.into(), minimum: Some(-100), held: 0 };
