@@ -1824,6 +1824,19 @@ class HistoryChecker:
             and any(self.runs_old_release(node, attempt) for node in (nodes if is_relayed else [attempt.node]))
         )
 
+    def check_slow_stages(self, attempt):
+        """The stages fit into the call, and a flush is that of the leader, unlike the reply of a peer or a holder."""
+        stages, leader = attempt.result.slow_stages, attempt.result.header.leader_node_id
+        self.counts[pb.CommitStage.Name(stages.last_stage)] += 1
+        total_s = (stages.lookup_us + stages.commit_us + stages.release_us) / 10**6
+        is_remote = stages.last_stage in (pb.COMMIT_STAGE_PEER, pb.COMMIT_STAGE_HOLDER)
+        if (
+            total_s > attempt.end - attempt.start + CLOCK_TOLERANCE_MS / 1000
+            or is_remote
+            and (stages.node_id == leader or stages.node_id >= len(self.settings["endpoints"]))
+        ):
+            self.report("wrong_slow_stages", "", attempt)
+
     def check_reply(self, attempt):
         code, result = attempt.code, attempt.result
         self.counts[code or attempt.kind] += 1
@@ -1846,6 +1859,8 @@ class HistoryChecker:
                 self.report("wrong_header", "", attempt)
             if attempt.kind == "append" and attempt.result.tail_protected:
                 self.counts["tail_protected"] += 1
+            if attempt.kind == "append" and result.HasField("slow_stages"):
+                self.check_slow_stages(attempt)
             if attempt.request.no_forward and result.header.leader_node_id != attempt.node:
                 self.report("forwarded_no_forward", "", attempt)
         if (
@@ -1976,6 +1991,8 @@ class HistoryChecker:
                     "not_restored",
                     "needless_recovery",
                     "lost_ledger",
+                    "wrong_flood_reply",
+                    "wrong_status",
                     "revoked_client_served",
                     "bad_log_line",
                     "divergent_replicas",

@@ -22,6 +22,7 @@ from bypass_episodes import BypassEpisodes
 from connections import create_stub, read_metrics
 from copy_episodes import RELAY_FAULTS, CopyEpisodes
 from model import LEDGER_PREFIX
+from operation_episodes import OperationEpisodes
 from replica_events import parse_replica_events
 from tls_episodes import TlsEpisodes
 
@@ -103,7 +104,7 @@ class NotRestored(Exception):
     pass
 
 
-class FaultCluster(BypassEpisodes, CopyEpisodes, TlsEpisodes, ProcessCluster):
+class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes, ProcessCluster):
     random, copy_age_s, store_names = RANDOM, COPY_AGE_S, STORE_NAMES
 
     def __init__(self):
@@ -271,6 +272,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, TlsEpisodes, ProcessCluster):
             if name in self.old_names and command[0] == TWINLOG:
                 command[0] = find_binary("TWINLOG_0_6")
             if name.startswith("node"):
+                command += ["--health-address", self.get_health_address(int(name[5:]))] * (name not in self.old_names)
                 self.log_event("release", node=int(name[5:]), is_old=name in self.old_names)
             if name.startswith(("witness", "relay")):
                 command += ["--fault-file", self.directory / f"{name}.faults"]
