@@ -874,7 +874,7 @@ class LogChecker:
 
     def check_writers(self):
         """With TLS, the first record of a request names a certificate of the transport of one of its attempts, in every reply."""
-        writers = {}
+        writers = self.writers = {}
         for attempt in self.successes:
             if attempt.transport != "client" and attempt.kind != "list_credits":
                 for offset, writer in attempt.writers:
@@ -1973,7 +1973,9 @@ class HistoryChecker:
                 ):
                     step()
         self.counts["compared_entries"] = sum(event["entry_count"] for event in self.list_events("dump"))
-        LedgerChecker(self).check_groups()
+        ledger = LedgerChecker(self)
+        ledger.check_groups()
+        self.payment_checkers = ledger.payment_checkers
         check_backup(self)
         for event in self.events:
             if (

@@ -100,10 +100,24 @@ def check_restored_group(checker, log, restored, part):
         bisect.bisect_right(log.logical_times, restored["until"]),
     )
     records, scanned = ([pb.Record.FromString(data) for data in part[field]] for field in ("records", "scanned"))
-    for record in records + scanned:
+    identities = [(record.offset, record.writer, *take_identity(record)) for record in records]
+    for record in scanned:
         take_identity(record)
     if end_offset == log.known_end:
         return
+    payments = checker.payment_checkers[log.group]
+    for offset, writer, payment, debit in identities:
+        expected = (
+            log.writers.get(offset, writer),
+            payments.payments.get(offset, payment),
+            payments.debits.get(offset, debit),
+        )
+        checker.counts["restored_payments"] += bool(offset < end_offset and payments.payments.get(offset))
+        if offset < end_offset and (writer, payment, debit) != expected:
+            checker.report(
+                "wrong_restored_payment",
+                f"{name}: offset {offset}: expected {format_message(expected)}, got {format_message((writer, payment, debit))}",
+            )
     checker.counts["restored_records"] += len(records)
     differences = [
         record
@@ -152,7 +166,7 @@ def check_backup(checker):
         event for kind in ("backup_run", "backup_verify", "backup_restore") for event in checker.list_events(kind)
     ]
     for event in events:
-        if event["status"] and checker.loss_time == float("inf"):
+        if event["status"] and not event.get("may_fail") and checker.loss_time == float("inf"):
             checker.report("failed_" + event["kind"], str(event))
     if events and not any(event["status"] for event in checker.list_events("backup_run")):
         check_backup_rows(checker)
@@ -160,6 +174,10 @@ def check_backup(checker):
         checker.counts["restores"] += 1
         if restored["trial_balance"] != "0":
             checker.report("wrong_restored_trial_balance", f"{restored['trial_balance']} at {restored['until']}")
+        for group, part in enumerate(restored["groups"]):
+            checker.counts["restored_rule_probes"] += len(part["probes"])
+            if wrong_probes := [probe for probe in part["probes"] if probe[1] != probe[2]]:
+                checker.report("wrong_restored_rule", f"group {group} has (account, expected, got) {wrong_probes}")
         recovery_time = max((event["end"] for event in checker.list_events("recover")), default=0)
         if (
             not recovery_time

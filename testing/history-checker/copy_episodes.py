@@ -63,6 +63,8 @@ class CopyEpisodes:
                     self.hold_rules(
                         "only_relay", [], duration_s - MAX_RELAY_ONLY_SERVICE_S, witnessless_nodes=list(nodes)
                     )
+        elif kind == "split_store" and "etcd-0" in self.store_names:
+            self.split_etcd(node_names + relay_names, nodes, duration_s)
         elif kind == "split_store" and len(self.store_names) > 1:
             # The nodes and relays reach only one process that is cut from the others, or all, which are cut from each other.
             indexes = self.random.choice([[0], [1], [2], [0, 1, 2]])

@@ -293,6 +293,14 @@ def change_restored_group(change):
     change(select_summary("restored")["groups"][0])
 
 
+def remove_restored_payments(part):
+    require_count("restored_payments")
+    records = list(map(pb.Record.FromString, part["records"]))
+    for record in records:
+        record.ClearField("payment")
+    part["records"] = [record.SerializeToString() for record in records]
+
+
 def cut_racks_without_tails():
     """Claims that no record of the run had a second copy."""
     run["settings"]["node_settings"].append("storage.tail_disk_percent=0")
@@ -773,6 +781,12 @@ LEDGER_MUTATIONS = [
     ),
     ("wrong_restored_trial_balance", lambda: select_summary("restored").update(trial_balance="5")),
     ("wrong_restored_state", lambda: change_restored_group(lambda part: part["scanned"].pop(0))),
+    ("wrong_restored_payment", lambda: change_restored_group(remove_restored_payments)),
+    (
+        "wrong_restored_rule",
+        lambda: change_restored_group(lambda part: part["probes"].append((b"", "OVERDRAFT", "OK"))),
+    ),
+    ("wrong_slow_stages", lambda: set_fields(select_attempt("append").result.slow_stages, commit_us=10**8)),
     ("wrong_restored_log", lambda: change_restored_group(lambda part: part.update(end_offset=0))),
     ("wrong_restored_repeat", lambda: change_restored_group(lambda part: part["repeats"].append((0, (10**6, False))))),
 ]

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import os
-import pickle
 import random
 import re
 import shutil
@@ -16,14 +15,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support import TWINLOG, ProcessCluster, find_binary, get_error_name, grpc, log_pb2, wait_until
+from support import TWINLOG, ProcessCluster, find_binary, grpc, log_pb2, wait_until
 
 from bypass_episodes import BypassEpisodes
 from connections import create_stub, read_metrics
 from copy_episodes import RELAY_FAULTS, CopyEpisodes
+from etcd_members import EtcdMembers
 from model import LEDGER_PREFIX
 from operation_episodes import OperationEpisodes
 from replica_events import parse_replica_events
+from restore import create_part_flags, finish_backup
 from tls_episodes import TlsEpisodes
 
 SEED, DURATION_S, EPISODES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(",")
@@ -77,7 +78,9 @@ RESTART_SETTINGS = [
     "shard.max_clock_offset=2s",
 ]
 STORE = os.environ.get("STORE") or RANDOM.choice(["cas", "cas", "cas", "etcd", "etcd", "minio"])
-STORE_NAMES = [f"witness-{index}" for index in range(3)] if STORE == "cas" else [STORE]
+# STORE=etcd3 has three members.
+MEMBER_PREFIX, STORE = {"cas": "witness", "etcd3": "etcd"}.get(STORE), STORE.removesuffix("3")
+STORE_NAMES = [f"{MEMBER_PREFIX}-{index}" for index in range(3)] if MEMBER_PREFIX else [STORE]
 COPY_AGE_S = {"cas": 4, "etcd": 6, "minio": 12}[
     STORE
 ]  # Over two record periods, so that a copy is outside the documented windows.
@@ -96,16 +99,12 @@ LOG_PATTERNS = {
 }
 
 
-def create_part_flags(index, part_count):
-    return ["--part", f"{index + 1}/{part_count}"] * (part_count > 1)
-
-
 class NotRestored(Exception):
     pass
 
 
-class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes, ProcessCluster):
-    random, copy_age_s, store_names = RANDOM, COPY_AGE_S, STORE_NAMES
+class FaultCluster(BypassEpisodes, CopyEpisodes, EtcdMembers, OperationEpisodes, TlsEpisodes, ProcessCluster):
+    random, part_random, copy_age_s, store_names = RANDOM, PART_RANDOM, COPY_AGE_S, STORE_NAMES
 
     def __init__(self):
         super().__init__(int(os.environ.get("NODE_COUNT", RANDOM.choice([2, 4, 4, 4, 6, 6]))))
@@ -158,7 +157,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
         )
         part_count = 1 if self.old_names else int(os.environ.get("PART_COUNT", PART_RANDOM.choice([1, 2, 3])))
         self.backup_names = ["backup"] + [f"backup-{index}" for index in range(1, min(part_count, self.group_count))]
-        self.replica_events = []
+        self.replica_events, self.ledger_time_ms = [], None
         self.fault_nodes = None  # If set, faults select one of these nodes.
         self.log_positions, self.log_read_time, self.undetected_index_files = (
             [0] * len(self.endpoints),
@@ -230,7 +229,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
             self.read_new_log_lines()
 
     def start_named(self, name, *flags):
-        if name in STORE_NAMES and STORE != "cas":
+        if name == STORE:
             return getattr(self, "start_" + name)()
         if name in self.backup_names:
             return self.start_backup(name)
@@ -238,6 +237,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
         if kind == "node":
             settings = [setting for setting in RESTART_SETTINGS if self.varies_settings and RANDOM.random() < 0.15]
             self.start_node(int(index), *flags, *(part for setting in settings for part in ("--set", setting)))
+        elif kind == "etcd":
+            self.start_etcd_member(int(index))
         elif kind == "witness":
             self.start_witness(int(index))
         else:
@@ -400,7 +401,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
         return rules
 
     def list_store_addresses(self):
-        return self.witness_addresses + [f"{self.host}:{port}" for port in (self.ETCD_PORT, self.MINIO_PORT)]
+        single_addresses = [f"{self.host}:{port}" for port in (self.ETCD_PORT, self.MINIO_PORT)]
+        return self.witness_addresses + self.list_etcd_addresses() + single_addresses
 
     def create_witness_rules(self, nodes):
         rule = {
@@ -494,7 +496,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
         elif kind in ("kill_all", "reboot_all"):
             self.stop_temporarily(list(self.processes), kind[:-4], duration_s / 4)
         elif kind in ("stop_witness", "reboot_witness", "stop_relay"):
-            names = [f"{kind.split('_')[1]}-{index}" for index in RANDOM.sample(range(3), RANDOM.choice([1, 1, 2, 3]))]
+            prefix = "relay" if "relay" in kind else MEMBER_PREFIX
+            names = [f"{prefix}-{index}" for index in RANDOM.sample(range(3), RANDOM.choice([1, 1, 2, 3]))]
             self.stop_temporarily(
                 names + [STORE] * ("witness" in kind),
                 "reboot" if "reboot" in kind else RANDOM.choice(["kill", "pause"]),
@@ -576,6 +579,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
                 duration_s * 2,
                 node=node,
             )
+        elif kind == "delay_witness" and MEMBER_PREFIX == "etcd":
+            self.delay_etcd_member(duration_s * 1.5)
         elif kind == "delay_witness":
             fault = {
                 "delay_ms": RANDOM.choice([50, 300, 1500]),
@@ -772,6 +777,9 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
                 status=result.returncode,
                 output=(result.stdout + result.stderr)[-1500:],
             )
+            ledgers = self.run_command("ledger", "list") if self.ledger_time_ms else None
+            if ledgers and (ledgers.returncode or LEDGER_PREFIX.decode() not in ledgers.stdout):
+                self.log_event("lost_ledger", output=ledgers.stdout + ledgers.stderr)
             if episode != "survivor_loss":
                 self.log_event("unrepaired", recoveries[0]["start"])
 
@@ -1208,7 +1216,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, OperationEpisodes, TlsEpisodes,
         elif variant in ("stop", "one_witness"):
             start_thread(
                 self.stop_temporarily,
-                [f"witness-{node % 3}", "relay-0"] * (variant != "stop"),
+                [f"{MEMBER_PREFIX}-{node % 3}", "relay-0"] * (variant != "stop"),
                 RANDOM.choice(["kill", "pause"]),
                 8,
             )
@@ -1481,136 +1489,6 @@ def compare_replicas(cluster, placements):
         )
 
 
-def run_parts(cluster, target, arguments, part_count, **details):
-    """Runs the part_count parts of a backup command against target at once, and logs an event in cluster for each."""
-
-    def run_part(index):
-        start, result = (
-            time.monotonic(),
-            target.run_command("backup", *arguments, *create_part_flags(index, part_count)),
-        )
-        output = {"output": result.stdout[-3000:], "error": result.stderr[-1000:]}
-        cluster.log_event("backup_" + arguments[0], start, status=result.returncode, **output, **details)
-        return result
-
-    with ThreadPoolExecutor(part_count) as executor:
-        return list(executor.map(run_part, range(part_count)))
-
-
-def finish_backup(cluster):
-    """Completes and verifies the backup. check_backup.py compares its rows with the logs."""
-    for name in cluster.backup_names:
-        cluster.stop_process(name)
-    path, part_count = cluster.directory / "backup", PART_RANDOM.choice([1, len(cluster.backup_names)])
-    run_parts(cluster, cluster, ["run", "--once", "--timeout", "20s", "--to", path], part_count)
-    [result] = run_parts(cluster, cluster, ["verify", "--json", "--from", path], 1)
-    if not result.returncode:
-        first_ms = int(1000 * (cluster.load_start_time + 4 + time.time() - time.monotonic()))
-        times = [entry for entry in json.loads(result.stdout)["restorable_times"] if entry["end"] >= first_ms]
-        entry = RANDOM.choice(times)
-        restore_backup(
-            cluster,
-            RANDOM.randint(
-                max(first_ms, entry["start"]),
-                max(first_ms, entry["start"], min(entry["end"], int(time.time() * 1000) - 12000)),
-            ),
-        )
-
-
-def read_restored_group(stub, group):
-    """Returns the state and the retained records of group."""
-    request, scanned = log_pb2.ScanRequest(group=group, scope=log_pb2.SCAN_SCOPE_SNAPSHOT), []
-    while True:
-        page = stub.Scan(request, timeout=20)
-        scanned += [record.SerializeToString() for record in page.records]
-        if not page.HasField("next_cursor"):
-            break
-        request.cursor.CopyFrom(page.next_cursor)
-    records = []
-    while page_records := stub.Read(
-        log_pb2.ReadRequest(group=group, from_offset=page.start_offset + len(records)), timeout=20
-    ).records:
-        records += [record.SerializeToString() for record in page_records]
-    return {
-        "scanned": scanned,
-        "records": records,
-        "start_offset": page.start_offset,
-        "end_offset": page.end_offset,
-        "generation": page.header.generation,
-        "repeats": [],
-    }
-
-
-def repeat_requests(stub, part, acknowledged):
-    """Adds (original first_offset, result) to the repeats of part for each (first_offset, request) of acknowledged."""
-    for first_offset, request in acknowledged:
-        request.generation, request.no_forward, request.credit_wait_ms = part["generation"], False, 0
-        try:
-            reply = stub.Append(request, timeout=5)
-            part["repeats"].append((first_offset, (reply.first_offset, reply.deduplicated)))
-        except grpc.RpcError as error:
-            part["repeats"].append((first_offset, get_error_name(error)))
-
-
-def restore_backup(cluster, until_ms):
-    """Restores the snapshot at until_ms into a new cluster, and adds what that has to the history."""
-    acknowledged, history_path = [], cluster.directory / "history.pickle"
-    with open(history_path, "rb") as file, contextlib.suppress(EOFError):
-        while row := pickle.load(file):
-            if (
-                isinstance(row, tuple)
-                and row[0] == "append"
-                and not row[6]
-                and (request := log_pb2.AppendRequest.FromString(row[5])).idempotency_key
-            ):
-                acknowledged.append((log_pb2.AppendReply.FromString(row[7]).first_offset, request))
-    acknowledged = list(
-        {
-            request.idempotency_key: (offset, request)
-            for offset, request in RANDOM.sample(acknowledged, min(200, len(acknowledged)))
-        }.values()
-    )
-    for name in list(cluster.processes):
-        cluster.stop_process(name)
-    with ProcessCluster(2) as target:
-        for index in range(3):
-            target.start_witness(index)
-        target.start_node(0), target.start_node(1)
-        target.run_command("cluster", "init", "--groups", cluster.group_count, "--for-restore", *target.store_flags)
-        arguments = ["restore", "--from", cluster.directory / "backup", "--until", until_ms, "--timeout", "30s"]
-        part_count = min(PART_RANDOM.choice([1, 2, 4]), cluster.group_count)
-        if part_count > 1:  # An interrupted part must continue.
-            flags = [*create_part_flags(0, part_count), "--endpoints", target.endpoints[0]]
-            with subprocess.Popen(
-                [TWINLOG, "backup", *map(str, arguments), *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-            ) as process:
-                time.sleep(PART_RANDOM.uniform(0.02, 0.3))
-                process.kill()
-        if not any(result.returncode for result in run_parts(cluster, target, arguments, part_count, until=until_ms)):
-            if (cluster.directory / "history.pickle.ledger").exists() and until_ms > cluster.ledger_time_ms:
-                if (
-                    ledgers := target.run_command("ledger", "list")
-                ).returncode or LEDGER_PREFIX.decode() not in ledgers.stdout:
-                    cluster.log_event("lost_ledger", output=ledgers.stdout + ledgers.stderr)
-            stub, summary = (
-                create_stub(target.endpoints[0]),
-                target.run_command("scan", "--all", "--summary", "--prefix", "t/", "--timeout", "20s"),
-            )
-            parts = [read_restored_group(stub, group) for group in range(cluster.group_count)]
-            for group, part in enumerate(parts):
-                repeat_requests(stub, part, [pair for pair in acknowledged if pair[1].group == group])
-            with open(history_path, "ab") as file:
-                pickle.dump(
-                    {
-                        "kind": "restored",
-                        "until": until_ms,
-                        "groups": parts,
-                        "trial_balance": (summary.stdout or summary.stderr).split()[-1],
-                    },
-                    file,
-                )
-
-
 def run_history():
     signal.signal(
         signal.SIGUSR1, signal.SIG_IGN
@@ -1632,8 +1510,8 @@ def run_history():
                 stdout=subprocess.DEVNULL,
             )
             cluster.mount_image(name)
-        if STORE != "cas":
-            cluster.start_named(STORE)
+        for name in STORE_NAMES * (STORE != "cas"):
+            cluster.start_named(name)
         for index in range(len(cluster.relay_addresses)):
             cluster.start_named(f"relay-{index}")
         init_flags = ["--leader-rack", os.environ["LEADER_RACK"]] if "LEADER_RACK" in os.environ else []
@@ -1714,7 +1592,7 @@ def run_history():
         for name in list(cluster.processes):
             cluster.stop_process(name)
         cluster.read_new_log_lines()
-        for path in directory.glob("*-?.log"):
+        for path in directory.glob("[!e]*-?.log"):  # Not those of etcd.
             if "only a refill of the log restores" in path.read_text(errors="replace"):
                 cluster.log_event("needs_refill", name=path.name)
             for line in re.findall(r".*(?:panicked|halted|disagree on|conflict).*", path.read_text(errors="replace"))[
