@@ -677,7 +677,7 @@ class LogChecker:
             self.check_hold_replacement(stored, record)
             self.checker.counts["replaced_holds"] += 1
             self.hold_deadlines[record.offset] = self.hold_deadlines.get(stored.offset, (0, None))
-            transaction.add_record(system=record.system)
+            transaction.add_replacement(stored, record)
         elif self.checker.has_recovery and is_remote and row is None:  # T36.
             try:
                 transaction.change_balance(

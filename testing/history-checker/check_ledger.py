@@ -6,6 +6,7 @@ import re
 
 from support import log_pb2 as pb
 
+from check_closes import CloseChecker
 from check_payments import PaymentChecker
 from model import BALANCE_PATTERN, get_row, is_same_record, remove_stub_fields
 
@@ -474,6 +475,8 @@ class LedgerChecker:
         for summary in self.checker.summaries:
             if summary["kind"] == "snapshot":
                 self.check_snapshot(summary)
+            elif summary["kind"] in ("balances", "statement"):
+                CloseChecker(self).check_summary(summary)
             elif summary["kind"] == "snapshot_error":
                 self.counts["snapshot_" + summary["code"]] += 1
                 is_last = self.end and self.is_restored and summary["start"] > self.end["start"]

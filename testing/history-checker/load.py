@@ -1014,6 +1014,41 @@ async def run_snapshots():
         await asyncio.sleep(RANDOM.choice([0.05, 0.5, 1.5]) * (3 if HAS_MANY_GROUPS else 1))
 
 
+def draw_past_time():
+    """Returns a time just before now, or that of a recent or an old record."""
+    latest_time, group = int(time.time() * 1000) - 1, RANDOM.choice(groups)
+    logged_time = RANDOM.choice(group.timestamps[-RANDOM.choice([3, 30, 300, 10000]) :]) + RANDOM.choice([0, 1])
+    return latest_time - RANDOM.choice([0, 5, 300]) if draw_chance(0.4) else max(1, min(latest_time, logged_time))
+
+
+async def run_closes():
+    while not is_stopping:
+        await asyncio.sleep(RANDOM.choice([0.02, 0.1, 0.3]) * (3 if HAS_MANY_GROUPS else 1))
+        if not has_accounts:
+            continue
+        stub, group, times = RANDOM.choice(stubs), RANDOM.choice(groups), sorted({draw_past_time(), draw_past_time()})
+        if draw_chance(0.3):
+            kind, method = "balances", stub.ReadBalances
+            request = pb.BalancesRequest(
+                time=times[0], prefixes=[b"t/"] * draw_chance(0.5), totals_depth=RANDOM.randrange(3)
+            )
+        else:
+            kind, method, key = (
+                "statement",
+                stub.ReadStatement,
+                group.draw_account(RANDOM.choice([True, LEDGER_PREFIX])),
+            )
+            request = pb.StatementRequest(
+                group=group.id, key=key, from_time=times[0], to_time=sum(times[1:]) * draw_chance(0.7)
+            )
+        start, pages, error = time.monotonic(), [], None
+        try:
+            pages = [page.SerializeToString() async for page in method(request, timeout=RANDOM.choice([1, 3, 15]))]
+        except grpc.RpcError as rpc_error:
+            error = convert_error(rpc_error)[0].SerializeToString()
+        record_summary(kind, start, request=request.SerializeToString(), pages=pages, error=error)
+
+
 class Consumer:
     """Records each page as an attempt of the kind consume. Its status has the options that select the first offset."""
 
@@ -1153,7 +1188,10 @@ async def run_groups():
             for durations_s in ([1000], [1, 5, 15])
         )
     )
-    tasks = asyncio.gather(*(group.run_load() for group in groups), *[run_snapshots() for _ in range(HAS_LEDGER)])
+    tasks = asyncio.gather(
+        *(group.run_load() for group in groups),
+        *[read() for read in [run_snapshots, run_closes, run_closes] * HAS_LEDGER],
+    )
     while (
         not os.path.exists(OUTPUT_PATH + ".stop")
         and time.monotonic() < deadline

@@ -293,6 +293,19 @@ def change_restored_group(change):
     change(select_summary("restored")["groups"][0])
 
 
+def change_page(kind, page_type, field, **values):
+    """Changes the first element of field in a page of a close or a statement."""
+
+    def has_field(data):
+        return getattr(page_type.FromString(data), field)
+
+    pages = select_summary(kind, lambda summary: any(map(has_field, summary["pages"])))["pages"]
+    index = next(index for index, data in enumerate(pages) if has_field(data))
+    page = page_type.FromString(pages[index])
+    set_fields(getattr(page, field)[0], **values)
+    pages[index] = page.SerializeToString()
+
+
 def remove_restored_payments(part):
     require_count("restored_payments")
     records = list(map(pb.Record.FromString, part["records"]))
@@ -781,6 +794,9 @@ LEDGER_MUTATIONS = [
     ),
     ("wrong_restored_trial_balance", lambda: select_summary("restored").update(trial_balance="5")),
     ("wrong_restored_state", lambda: change_restored_group(lambda part: part["scanned"].pop(0))),
+    ("wrong_close", lambda: change_page("balances", pb.BalancesReply, "accounts", balance=increment)),
+    ("wrong_close_total", lambda: change_page("balances", pb.BalancesReply, "totals", total="1")),
+    ("wrong_statement", lambda: change_page("statement", pb.StatementReply, "lines", held_change=increment)),
     ("wrong_restored_payment", lambda: change_restored_group(remove_restored_payments)),
     (
         "wrong_restored_rule",

@@ -615,6 +615,8 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, EtcdMembers, OperationEpisodes,
             self.log_event(kind, start, name=name)
         elif kind == "step_clock":
             offset_s = RANDOM.choice([0, 0, 3, -3, 100, -100, 5000, 10**7, -(10**7)])
+            if "HISTORY_TLS_HOST" in os.environ:  # A node refuses the certificates that are not yet valid by its clock.
+                offset_s = max(offset_s, -100)
             for node in RANDOM.choice([[0], self.list_rack(0)]):
                 self.set_clock_offset(f"node-{node}", offset_s)
             self.log_event(kind, offset_s=offset_s)
