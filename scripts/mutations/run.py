@@ -25,6 +25,7 @@ CHECKS = {
     "unit": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "replica"],
     "scripted": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "scripted"],
     "exhaustive": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "short_scenarios"],
+    "relays": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "relays", "route"],
     "walks": ["-p", "twinlog-consensus", "-p", "twinlog-model", "--test", "model_check", "random_walks"],
     "simulation": ["-p", "twinlog-sim", "--tests"],
     "transfers": ["-p", "twinlog-sim", "--test", "simulation", "transfers::"],
@@ -77,7 +78,7 @@ class Mutation:
         if self.file.startswith("twinlog-storage/"):
             return ["storage", "simulation"]
         if self.file.startswith("twinlog-consensus/src/rollback_guard/"):
-            return ["exhaustive", "simulation"]
+            return ["exhaustive", "relays", "simulation"]
         return CORE_CHECKS if self.file.startswith("twinlog-consensus/") else ["simulation"]
 
 

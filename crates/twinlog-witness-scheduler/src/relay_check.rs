@@ -11,20 +11,20 @@ const MAX_KNOWN_STAMPS: usize = 64;
 ///
 /// A missing identity, an outdated record and another writer's record each stop a node. A relay whose settings name
 /// another store would return those, so the node takes them only from its own read.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RelayCheck {
     /// The record that this process writes.
     key: Option<RecordKey>,
     /// By the store's latest reply.
     identity_version: Option<RegisterVersion>,
-    /// The highest counter that the store has returned.
+    /// The highest counter that the store has returned, itself or through a relay.
     confirmed_counter: u64,
     /// The latest stamps that were sent to the store, oldest first.
     sent_stamps: VecDeque<RecordStamp>,
 }
 
 /// A read that may go to a relay.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RelayedRead {
     pub key: RecordKey,
     min_counter: u64,
@@ -60,11 +60,16 @@ impl RelayCheck {
     }
 
     /// Returns whether a relay's `reading` counts as the result of `read`.
-    pub fn is_expected_reading(&self, read: RelayedRead, reading: &RecordReading) -> bool {
+    pub fn accept_reading(&mut self, read: RelayedRead, reading: &RecordReading) -> bool {
         let stamp = reading.stored.as_ref().map(|stored| stored.record.stamp);
-        self.key == Some(read.key)
+        let is_expected = self.key == Some(read.key)
             && reading.identity_version.is_some()
             && reading.identity_version == self.identity_version
-            && stamp.is_some_and(|stamp| stamp.counter >= read.min_counter && self.sent_stamps.contains(&stamp))
+            && stamp.is_some_and(|stamp| stamp.counter >= read.min_counter && self.sent_stamps.contains(&stamp));
+        // The node would take a later reading with a lower counter for a rollback of the store.
+        if let Some(stamp) = stamp.filter(|_| is_expected) {
+            self.confirmed_counter = self.confirmed_counter.max(stamp.counter);
+        }
+        is_expected
     }
 }

@@ -88,7 +88,7 @@ fn relay_confirms_only_what_the_node_has_exchanged_with_the_store() {
         (RecordReading { identity_version: None, ..current.clone() }, false),
         (RecordReading { identity_version: Some(RegisterVersion("other".into())), ..current }, false),
     ] {
-        assert_eq!(check.is_expected_reading(read, &reading), is_expected, "{reading:?}");
+        assert_eq!(check.accept_reading(read, &reading), is_expected, "{reading:?}");
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use twinlog_net::{NetError, Network};
+use twinlog_net::Network;
 
 use crate::{
-    Backend, Store, Witness, WitnessConfig, WitnessError,
+    Backend, EtcdMember, Store, Witness, WitnessConfig, WitnessError,
     backend::{cas::CasStore, etcd::EtcdStore, s3::S3Store},
     config::Credentials,
     witness::RelayClient,
@@ -30,19 +30,31 @@ impl WitnessConfig {
         self.endpoints.chunks(1).map(|endpoints| self.connect_to(network, endpoints)).collect()
     }
 
+    /// Creates one client for each of `endpoints` if the store is etcd with TLS, and otherwise none. For a relay.
+    pub fn connect_to_etcd_members(&self, network: &Network) -> Result<Vec<EtcdMember>, WitnessError> {
+        if self.backend != Backend::Etcd || self.tls.ca.is_none() {
+            return Ok(Vec::new());
+        }
+        let network = self.create_store_network()?.with_faults(network.get_faults().clone());
+        let create_member = |endpoints| {
+            let credentials = self.load_credentials().map_err(WitnessError::InvalidConfig)?;
+            Ok(EtcdMember(EtcdStore::new(network.clone(), self, endpoints, credentials)))
+        };
+        self.endpoints.chunks(1).map(create_member).collect()
+    }
+
     fn connect_to(&self, network: &Network, endpoints: &[String]) -> Result<Witness, WitnessError> {
         self.validate()?;
-        let store_network = self
-            .create_store_network()
-            .map_err(|error| WitnessError::InvalidConfig(format!("witness.tls: {error}")))?;
+        let store_network = self.create_store_network()?;
         let store = self.create_store(network, &store_network, endpoints).map_err(WitnessError::InvalidConfig)?;
         Ok(Witness::new(store).with_store_network(store_network))
     }
 
     /// Loads the certificates of `tls`, and warns before they expire.
-    fn create_store_network(&self) -> Result<Network, NetError> {
+    fn create_store_network(&self) -> Result<Network, WitnessError> {
         if self.backend != Backend::S3 {
-            return Network::new(&self.tls);
+            return Network::new(&self.tls)
+                .map_err(|error| WitnessError::InvalidConfig(format!("witness.tls: {error}")));
         }
         // The HTTP client reads the file itself and reports its errors, and a pipe delivers its contents only once.
         let is_file = self.tls.ca.as_ref().is_some_and(|path| path.is_file());

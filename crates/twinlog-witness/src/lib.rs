@@ -19,6 +19,7 @@ pub use backend::s3::{CheckedConnector, ContentDigest, RedactingConnector, has_s
 pub use backend::{
     MemoryStore,
     cas::{self, get_cas_process_status},
+    etcd::{EtcdMember, MemberRevision, StoreMember},
 };
 pub use config::{Backend, WitnessArgs, WitnessConfig};
 pub use error::WitnessError;

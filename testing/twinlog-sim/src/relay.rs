@@ -216,7 +216,7 @@ impl Simulation {
         let Some((_, send_time)) = client.pending_reads.extract_if(.., |pending| pending.0 == *call_id).next() else {
             return;
         };
-        if !client.check.is_expected_reading(*read, &reading) {
+        if !client.check.accept_reading(*read, &reading) {
             client.leave_relay(self.now);
             if self.find_process(*process).is_some() {
                 self.send_store_call(*process, StoreCall::Record(*call_id, RecordRequest::Read));

@@ -1,6 +1,8 @@
 //! `twinlog witness-relay`: answers the record reads of many nodes with few reads of the store. It keeps no state.
 
+mod all_member_read;
 mod parallel_read;
+mod timeouts;
 mod upstream;
 
 use std::{
@@ -132,6 +134,12 @@ impl Service for Relay {
     fn collect_metrics(&self) -> Registry {
         let (status, mut registry) = (self.get_status(), Registry::with_prefix("twinlog_relay"));
         registry.register("ready", "1 while the store answers the relay", ConstGauge::new(i64::from(status.is_ready)));
+        let reads_in_parallel = self.parallel_reader.is_in_use() || self.upstream.is_reading_all_members();
+        registry.register(
+            "parallel_reads",
+            "1 while a read of the store takes one round trip",
+            ConstGauge::new(i64::from(reads_in_parallel)),
+        );
         register_read_metrics(&mut registry, self.read_count.load(Ordering::Relaxed), self.reads.get_batch_count());
         registry
     }

@@ -17,7 +17,7 @@ use twinlog_witness::{
     cas::{HealthCheck, Session},
 };
 
-use super::upstream::{CHECK_INTERVAL, CHECK_TIMEOUT};
+use super::timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT};
 use crate::quorum_read::QUORUM_READ_TIMEOUT;
 
 pub struct ParallelReader {
@@ -34,6 +34,10 @@ impl ParallelReader {
         let create_session =
             |address: &String| Session::new(network.clone(), vec![address.clone()], HealthCheck::Majority);
         Self { sessions: endpoints.map(create_session).collect(), leader: watch::Sender::default() }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.leader.borrow().is_some()
     }
 
     /// Finds the leader and keeps the connections open, for ever.

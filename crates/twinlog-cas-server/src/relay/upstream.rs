@@ -12,14 +12,12 @@ use twinlog_net::Network;
 use twinlog_proto::v1::{
     WitnessOperations, WitnessOutcome, WitnessOutcomes, witness_outcome::Kind, witness_reply::Kind as Reply,
 };
-use twinlog_witness::{Key, Operation, Outcome, StoreError, Witness, WitnessConfig, WitnessError};
+use twinlog_witness::{EtcdMember, Key, Operation, Outcome, StoreError, Witness, WitnessConfig, WitnessError};
 
-/// The time between the probes that keep a connection open, measure its latency and decide on readiness.
-pub const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Longer than two waits for a connection, whose error names the cause.
-pub const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// The nodes have long repeated such a read at the store.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
+use super::{
+    all_member_read::AllMemberReader,
+    timeouts::{CHECK_INTERVAL, CHECK_TIMEOUT, READ_TIMEOUT},
+};
 
 /// Sends each read to the process of the store that answers soonest. With etcd that is the leader, because a follower needs
 /// a further round trip to it.
@@ -27,6 +25,7 @@ pub struct Upstream {
     /// The prefix of the keys, with its `/`.
     key_prefix: String,
     members: Vec<Member>,
+    all_member_reader: AllMemberReader<EtcdMember>,
 }
 
 struct Member {
@@ -90,6 +89,7 @@ impl Upstream {
         Ok(Self {
             key_prefix: format!("{}/", config.prefix),
             members: witnesses.into_iter().map(|witness| Member { witness, state: Mutex::default() }).collect(),
+            all_member_reader: AllMemberReader::new(config.connect_to_etcd_members(network)?),
         })
     }
 
@@ -99,7 +99,12 @@ impl Upstream {
     }
 
     pub async fn check_members(&self) -> Infallible {
-        join_all(self.members.iter().map(Member::check_periodically)).await.remove(0)
+        let checks = join_all(self.members.iter().map(Member::check_periodically));
+        tokio::join!(checks, self.all_member_reader.poll_membership()).1
+    }
+
+    pub fn is_reading_all_members(&self) -> bool {
+        self.all_member_reader.find_member_ids().is_some()
     }
 
     /// Returns why no process of the store answers, if none does.
@@ -124,19 +129,20 @@ impl Upstream {
     /// Reads the keys of `request`, which has passed [`Self::check_prefix`], in a call that starts now.
     pub async fn read_keys(&self, request: WitnessOperations) -> Reply {
         let now = Instant::now();
-        let member = self.members.iter().min_by_key(|member| member.estimate_latency(now));
-        let member = member.expect("valid settings have an endpoint");
+        let index = (0..self.members.len()).min_by_key(|index| self.members[*index].estimate_latency(now));
+        let index = index.expect("valid settings have an endpoint");
+        let member = &self.members[index];
         let paths = request.operations.iter().map(|operation| &operation.key[self.key_prefix.len()..]);
-        let operations = paths.map(|path| (Key::Named(path.into()), Operation::Read)).collect();
+        let keys = Vec::from_iter(paths.map(|path| Key::Named(path.into())));
         let read_outcomes = async {
-            member
-                .witness
-                .get_store()
-                .execute(operations)
-                .await?
-                .into_iter()
-                .map(encode_outcome)
-                .collect::<Result<_, _>>()
+            let outcomes = match self.all_member_reader.read_keys(index, &keys).await {
+                Some(outcomes) => outcomes,
+                None => {
+                    let operations = keys.into_iter().map(|key| (key, Operation::Read)).collect();
+                    member.witness.get_store().execute(operations).await?
+                }
+            };
+            outcomes.into_iter().map(encode_outcome).collect::<Result<_, _>>()
         };
         match member.run_call(READ_TIMEOUT, read_outcomes).await {
             Ok(outcomes) => Reply::Outcomes(WitnessOutcomes { outcomes, ..WitnessOutcomes::default() }),

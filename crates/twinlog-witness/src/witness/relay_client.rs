@@ -127,7 +127,7 @@ impl RelayClient {
         let service_time = Duration::from_micros(reply.service_time_us().into());
         let outcomes = reply.outcomes.into_iter().map(decode_outcome).collect();
         let reading = convert_record_outcomes(read.key, RecordRequest::Read, outcomes)?;
-        if !self.lock_check().is_expected_reading(read, &reading) {
+        if !self.lock_check().accept_reading(read, &reading) {
             let reason = "the relay has returned another record or identity than the store; check its [witness] table";
             return Err(StoreError::Unavailable(reason.into()));
         }

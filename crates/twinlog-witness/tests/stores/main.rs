@@ -3,6 +3,7 @@
 //! The tests that need `etcd`, `etcdctl`, `openssl`, `curl` or `minio` on `PATH` are ignored by default, and start those
 //! programs on loopback. `.ci/install-stores` installs them.
 
+mod all_member_reads;
 mod bit_flips;
 mod conformance;
 mod defective_stores;

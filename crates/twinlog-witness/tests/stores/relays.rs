@@ -29,14 +29,14 @@ async fn start_relay(tasks: &mut JoinSet<()>, config: &WitnessConfig, network: &
 }
 
 /// A node that has written its record.
-struct TestNode {
-    witness: Witness,
-    key: RecordKey,
+pub struct TestNode {
+    pub witness: Witness,
+    pub key: RecordKey,
     reading: RecordReading,
 }
 
 impl TestNode {
-    async fn start(tasks: &mut JoinSet<()>, config: &WitnessConfig, network: &Network, node_id: u32) -> Self {
+    pub async fn start(tasks: &mut JoinSet<()>, config: &WitnessConfig, network: &Network, node_id: u32) -> Self {
         let witness = config.connect(network).unwrap();
         let replica_id = ReplicaId { node_id: NodeId(node_id), storage_id: StorageId(1) };
         let key = RecordKey { store_id: STORE_ID, replica_id };
@@ -46,7 +46,7 @@ impl TestNode {
         Self { witness, key, reading }
     }
 
-    async fn wait_for_relay(&self) {
+    pub async fn wait_for_relay(&self) {
         wait_until("the node uses a relay", async || self.witness.is_relay_in_use()).await;
     }
 

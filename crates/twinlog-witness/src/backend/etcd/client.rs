@@ -103,6 +103,10 @@ impl EtcdClient {
         }
     }
 
+    pub fn get_probe_key(&self) -> &str {
+        &self.probe_key
+    }
+
     /// Returns a connection that opens at its first call.
     pub fn create_connection(&self, address: &str) -> Result<EtcdConnection, StoreError> {
         let channel = self.network.create_channel(address, ServerIdentity::Host);
@@ -159,7 +163,7 @@ impl EtcdClient {
 
     /// Returns the current revision. Fails if `revision` is neither 0 nor in etcd's history.
     pub async fn read_at_revision(&self, connection: &EtcdConnection, revision: i64) -> Result<i64, StoreError> {
-        let request = RangeRequest { key: self.probe_key.clone(), limit: 0, revision };
+        let request = RangeRequest { key: self.probe_key.clone(), revision, ..RangeRequest::default() };
         let response: RangeResponse = self.send_request(connection, RANGE_PATH, request).await?;
         Ok(response.header.map_or(0, |header| header.revision))
     }
@@ -218,7 +222,7 @@ impl EtcdClient {
                 continue;
             }
             let (start_time, request) =
-                (Instant::now(), RangeRequest { key: self.probe_key.clone(), limit: 0, revision: 0 });
+                (Instant::now(), RangeRequest { key: self.probe_key.clone(), ..RangeRequest::default() });
             let result = call_method::<_, RangeResponse>(connection, RANGE_PATH, request, None).await;
             if result.err().is_none_or(|status| Login::default().is_rejected_by(&status)) {
                 sleep(start_time.elapsed().max(TOKEN_CHECK_DELAY)).await;

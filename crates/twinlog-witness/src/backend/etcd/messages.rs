@@ -23,9 +23,12 @@ pub struct RangeRequest {
     pub key: String,
     #[prost(int64, tag = "3")]
     pub limit: i64,
-    /// 0 selects the current revision. The read is linearizable.
+    /// 0 selects the current revision.
     #[prost(int64, tag = "4")]
     pub revision: i64,
+    /// Otherwise the read is linearizable.
+    #[prost(bool, tag = "7")]
+    pub is_serializable: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -147,6 +150,8 @@ impl From<Request> for RequestOperation {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct TransactionResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
     #[prost(message, repeated, tag = "3")]

@@ -9,6 +9,7 @@ mod durability;
 mod guards;
 mod http;
 mod incarnation;
+mod member_reads;
 mod members;
 mod messages;
 mod transaction;
@@ -28,6 +29,7 @@ use tokio::sync::{Mutex, watch};
 use twinlog_consensus::GroupId;
 use twinlog_net::Network;
 
+pub use self::member_reads::{EtcdMember, MemberRevision, StoreMember};
 use self::{
     client::{EtcdClient, EtcdConnection, PERMISSION_DENIED, has_error},
     clock::EtcdClock,
@@ -199,7 +201,7 @@ impl EtcdStore {
 
     async fn send_read(&self, path: &str) -> Result<ResponseOperation, StoreError> {
         // One bit would turn `limit` into `serializable`.
-        let request = RangeRequest { key: path.into(), limit: 0, revision: 0 };
+        let request = RangeRequest { key: path.into(), limit: 0, ..RangeRequest::default() };
         let call = |connection| async move { self.client.send_request(&connection, RANGE_PATH, request).await };
         Ok(ResponseOperation {
             range: Some(self.run_call(&self.operation_link, call).await?),

@@ -36,7 +36,7 @@ pub(super) fn add_quota_check(request: &mut TransactionRequest, absent_path: Str
 
 fn encode_read(path: &str) -> Request {
     // One bit turns a read into a delete, which takes `limit` for `prev_kv`.
-    Request::Range(RangeRequest { key: path.into(), limit: 1, revision: 0 })
+    Request::Range(RangeRequest { key: path.into(), limit: 1, ..RangeRequest::default() })
 }
 
 fn encode_operation(path: &str, operation: &Operation, has_redundancy: bool) -> Request {

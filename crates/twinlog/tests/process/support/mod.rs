@@ -42,7 +42,7 @@ pub fn run_program(arguments: &[&str]) -> Output {
     Command::new(PROGRAM).args(arguments).env_remove("TWINLOG_ENDPOINTS").output().unwrap()
 }
 
-async fn fetch_http_page(address: &str, path: &str) -> std::io::Result<String> {
+pub async fn fetch_http_page(address: &str, path: &str) -> std::io::Result<String> {
     let mut socket = TcpStream::connect(address).await?;
     let request = format!("GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
     socket.write_all(request.as_bytes()).await?;

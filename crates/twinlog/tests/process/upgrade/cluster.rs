@@ -50,7 +50,7 @@ impl Release {
     }
 }
 
-/// One node or witness process.
+/// One node, witness process or relay.
 pub struct Process {
     pub address: String,
     pub data_directory: PathBuf,
@@ -62,6 +62,16 @@ pub struct Process {
 }
 
 impl Process {
+    /// Returns a relay that serves its metrics at `metrics_address`, and logs to a file in `directory`.
+    pub fn new_relay(directory: &Path, address: &str, metrics_address: &str) -> Self {
+        let arguments = split_arguments(&format!(
+            "witness-relay --config {} --listen-address {address} --metrics-address {metrics_address}",
+            directory.join("node.toml").display()
+        ));
+        let data_directory = directory.join("relay");
+        Self { address: address.to_owned(), data_directory, arguments, later_arguments: Vec::new(), child: None }
+    }
+
     fn new(data_directory: PathBuf, address: &str, command: &str) -> Self {
         let arguments = split_arguments(&format!("{command} --data-dir {}", data_directory.display()));
         Self { address: address.to_owned(), data_directory, arguments, later_arguments: Vec::new(), child: None }
@@ -269,7 +279,7 @@ impl MixedCluster {
         }
     }
 
-    async fn replace_witness(&mut self, index: usize, release: Release) {
+    pub async fn replace_witness(&mut self, index: usize, release: Release) {
         self.witnesses[index].stop(Signal::TERM).await;
         self.witnesses[index].start(release);
         self.wait_for_witnesses().await;

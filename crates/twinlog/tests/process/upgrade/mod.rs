@@ -5,6 +5,7 @@ mod cluster;
 mod fixtures;
 mod load;
 mod producers;
+mod relays;
 mod transfer_fixture;
 
 use std::collections::BTreeMap;
