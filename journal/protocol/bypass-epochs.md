@@ -74,13 +74,50 @@ Pairing at the start of each outage would avoid that, but `min_copies = 2` would
   That delay is now the only hysteresis.
 - **A new link has no samples for 1.5 s,** and a busy one has one in 10 ms. Samples on every frame added 19 bytes to each round trip, and the first seconds after a cut only measure the backlog.
 
+#### Lossy links and throttled disks
+
+The first run on 40 separate machines, with real faults on one machine of each rack, missed two of them. The healthy p99 was 7 to 8 ms.
+
+| Fault | p99 of each second | Cause |
+|---|---|---|
+| 100 IOPS | 75 to 97, with no episode | The throttle gives one flush of 95 ms and three of 0.3 ms in each 100 ms. A sample had only the last flush. It now has a long one, once those take a quarter of a slot. |
+| 5% loss | 9 to 51, with no episode and 70 fences | A ping repairs most losses after 10 ms, and only a fifth of the slots had one. |
+
+The simulator got a fault that loses packets and retransmits them as TCP does, and `twinlog-sim slow-node-benchmark`. These are its seconds with a p99 over twice the healthy 1.9 ms, from the third on, with 40 nodes and one seed each.
+
+| Rule for rare stalls | 2% loss | 3% | 5% | 10% | Verdict |
+|---|---|---|---|---|---|
+| None | Not run | 8 of 8 | 7 of 8 | 2 of 8 | |
+| A score that falls more slowly after longer stalls | 18 of 18 | 18 of 18 | 8 of 18 | 1 of 18 | Most stalls are short. |
+| A streak whose allowed gaps follow its latency and its mean gap | 5 of 18 | 3 of 18 | 0 of 18 | Not run | In a uniformly noisy cluster, the nodes became slow in turn, and 13 tests of the simulator failed. |
+| **Four stalls in 4 s beyond three times the others' count, and two to stay slow** | 3 of 13 | 1 of 13 | 0, 0 and 1 of 13 | 0 of 3 | Chosen |
+
+- The rule has only round trips. All peers see the same flush, so their majority would not filter a disk's outliers.
+- A constant delay ends its verdict after five fast slots, and not after 4 s.
+- Reporting every flush over 5 ms made a healthy simulated disk slow.
+- **1% loss is not found.** The simulated p99 is then 2 to 12 ms, and the real one was unchanged.
+- **At 40% loss, some groups stay on the lossy node.** It has fenced their peers before its episode, and never pairs for long enough to hand over. 66 of 200,000 simulated calls failed.
+
+### Credits
+
+Credits and seals first waited for B's flush, because a credit that relies on a tail made every payee's node sweep all groups (X20), and some machine is always slow.
+
+| Option | Verdict |
+|---|---|
+| Wait for B | A credit is as late as without a bypass, and stalls with a silent B. |
+| Rely on the tail without a repair cursor | The loss of A and H could leave an incomplete repair, which no pair of those two nodes would. |
+| Rely on the tail only while a call waits for the credit | A second rule, and the other payees still wait. |
+| **Rely on the tail as in any outage, and [sweep only the groups concerned](../ledger/records-for-a-repair.md#the-scope-of-a-sweep)** | Chosen. `LogSafety` has no case for a bypass any more. |
+
+The price is that of X20: a lookup and a record for each such credit, and a `Trim` of the last seconds gets `HELD_BY_CURSOR`. After the loss of A and H, the repair reverses the credits that B lacks.
+
 ### Decisions in a bypass
 
 | Subject | Choice | Why |
 |---|---|---|
-| Credits and seals | Wait for B's flush, although the tail would allow them earlier. | A credit that relies on a tail makes every payee's node sweep all groups. Even paced, the first three sweeps are 3.6 million probes at 600 nodes, and trims then lag by 400 s. Some machine is always slow, so that would be permanent. A credit is thus as late as without a bypass. |
-| Sweeps of other outages | A probe waits for B's echo, and for its flush of the commit index at the probe's arrival. | Under load B always lacks the last entries. |
-| Probes of the witness | Only while B's round trips are slow, or B is suspected. | A slow disk then costs the witness nothing. |
+| Sweeps | A probe waits for B's echo, and for its flush of the commit index at the probe's arrival. | Under load B always lacks the last entries. |
+| Probes of the witness | Unless only B's flushes are slow, and B is not suspected. | A slow disk then costs the witness nothing. The first rule probed only after a slow round trip, so each rare loss stalled a commit. |
+| The end | Only after an answer of the witness, unless H has failed. | A pair reports one copy until R7's write. The first rule counted the node's failed calls, and in one seed paired 6 s into an outage of the witness. |
 | The start | Only from a recorded pair, after a read of the node's record has taken under 100 ms. | The group serves nothing during the fence. A measured round trip of registers can be from the last storm. |
 | A silent B | Is fenced with the timeouts of an idle group. | A starved node is often silent for 100 ms, and each new epoch stalls the group. |
 | A rack cut | The claim decides, and a bypassing leader does not count as solo for the preferred rack. | Either side can take the group. Otherwise one slow node would decide the rack, and split the leaders. |
@@ -130,8 +167,8 @@ On a host with a load of 130 on 32 cores, `slow-machines` had a p99 of 100 to 40
 | One copy with a tail | An ordinary epoch follows when B fails, and B then needs consent. | `peer_that_has_left_needs_consent` |
 | A move or rebuild | A learner replaces B as after any tail epoch, through a fence without a holder. | Walks, `replicas_of_a_bypassed_node_…` |
 | A forced recovery and its repair | It appends the tail as before. Credits rely on a retained tail in the other rack. | Walks |
-| Backup and restore | Seals and reads of entries follow B's flushes. A restore accepts a bypass, and waits for two copies. | `credits_seals_the_backup_…`, a quarter of the random seeds |
-| Retention | A bypass needs no repair cursor, and passes the sweeps of other outages. | The same test |
+| Backup and restore | Seals and reads of entries follow the tail. A restore accepts a bypass, and waits for two copies. | `credits_seals_the_backup_…`, a quarter of the random seeds |
+| Retention | It follows the repair cursors, which pass what B has flushed. | The same test, `partner_keeps_a_credit_…` |
 | A full disk | A full H seals the tail, and A takes another or pairs. A full B is fenced as today. | `bypass-outage`, walks |
 | Access lists | No new call. | |
 | A wrong clock | No rule has a clock. Detection uses one node's monotonic clock. | |

@@ -39,6 +39,11 @@ pub enum Fault {
         to: Target,
         delay: Duration,
     },
+    /// Loses `percent` of the packets that the node sends or receives, which TCP then retransmits.
+    PacketLoss {
+        node_id: u32,
+        percent: u32,
+    },
     /// The frames between the racks share one queue for each direction. The lowest such limit counts.
     RackBandwidth {
         bytes_per_second: u64,
@@ -163,6 +168,7 @@ impl Fault {
             Self::RejectingCut { .. } => "fault_rejecting_cut",
             Self::OneWayCut { .. } => "fault_one_way_cut",
             Self::Delay { .. } => "fault_delay",
+            Self::PacketLoss { .. } => "fault_packet_loss",
             Self::RackBandwidth { .. } => "fault_rack_bandwidth",
             Self::ResetConnections { .. } => "fault_reset_connections",
             Self::Kill { .. } => "fault_kill",

@@ -44,7 +44,8 @@ mod workload;
 
 pub use benchmark::{
     BenchmarkFault, BenchmarkLeaderRack, BenchmarkOptions, BenchmarkRack, BenchmarkReport, BenchmarkStore, Hardware,
-    LatencySummary, PhaseReport, run_benchmark,
+    LatencySummary, PhaseReport, SlowNodeOptions, SlowNodeReport, SlownessCause, run_benchmark,
+    run_slow_node_benchmark,
 };
 pub use config::SimulationConfig;
 pub use fault::{Fault, FaultId};

@@ -42,6 +42,8 @@ struct Side {
     is_open: bool,
     /// The frames on their way to this side, with their arrival times. `None` ends the stream.
     incoming_packets: VecDeque<(Duration, Option<Bytes>)>,
+    /// The arrival of the last retransmission after a [`Fault::PacketLoss`].
+    loss_repaired_at: Duration,
 }
 
 impl Connection {
@@ -97,7 +99,12 @@ impl Simulation {
     fn establish_connection(&mut self, processes: [ProcessKey; 2], kind: ConnectionKind) {
         self.links.connection_count += 1;
         let link_id = LinkId(self.links.connection_count);
-        let sides = processes.map(|process| Side { process, is_open: true, incoming_packets: VecDeque::new() });
+        let sides = processes.map(|process| Side {
+            process,
+            is_open: true,
+            incoming_packets: VecDeque::new(),
+            loss_repaired_at: Duration::ZERO,
+        });
         self.links.connections.insert(link_id, Connection { kind, sides });
         for [process, peer] in [processes, [processes[1], processes[0]]] {
             let Some(remote) = self.find_process(peer).map(|running| running.process_id) else { continue };
@@ -127,13 +134,25 @@ impl Simulation {
     fn send_packet(&mut self, connection_id: ConnectionId, receiver_side: usize, packet: Option<Bytes>) {
         let Some(connection) = self.links.connections.get(&connection_id) else { return };
         let (sender, receiver) = connection.get_route(receiver_side);
+        let is_loss_pending = connection.sides[receiver_side].loss_repaired_at > self.now;
         let departure_time = self.queue_on_rack_link(sender, receiver, packet.as_ref().map_or(0, Bytes::len));
-        let arrival_time = departure_time + self.draw_network_latency(sender, receiver);
+        let (latency, loss_delay) =
+            (self.draw_network_latency(sender, receiver), self.draw_loss_delay(sender, receiver));
+        let arrival_time = departure_time + latency + loss_delay;
+        // The acknowledgement of this packet shows the earlier losses, unless that or their retransmission is lost too.
+        let is_loss_repaired =
+            is_loss_pending && loss_delay.is_zero() && (0..2).all(|_| !self.draw_packet_loss(sender, receiver));
         let Some(connection) = self.links.connections.get_mut(&connection_id) else { return };
-        let packets = &mut connection.sides[receiver_side].incoming_packets;
+        let Side { incoming_packets: packets, loss_repaired_at, .. } = &mut connection.sides[receiver_side];
+        if is_loss_repaired {
+            *loss_repaired_at = arrival_time + latency * 2;
+            packets.iter_mut().for_each(|(time, _)| *time = (*time).min(*loss_repaired_at));
+        } else if !loss_delay.is_zero() {
+            *loss_repaired_at = arrival_time.max(*loss_repaired_at);
+        }
         packets.push_back((arrival_time, packet));
-        if packets.len() == 1 {
-            self.events.push(arrival_time, Event::DeliverPacket { connection_id, receiver_side });
+        if packets.len() == 1 || is_loss_repaired {
+            self.events.push(packets[0].0.max(self.now), Event::DeliverPacket { connection_id, receiver_side });
         }
     }
 

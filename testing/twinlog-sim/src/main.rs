@@ -1,6 +1,7 @@
 //! Runs the random fault schedules of a range of seeds, or a benchmark.
 
 use std::{
+    fmt::Display,
     num::NonZeroUsize,
     process::ExitCode,
     sync::{
@@ -14,8 +15,9 @@ use std::{
 use clap::{Parser, Subcommand};
 use tracing::Level;
 use twinlog_sim::{
-    BenchmarkOptions, Statistics, run_backup_seed, run_benchmark, run_consumer_seed, run_history_seed, run_ledger_seed,
-    run_rejoin_seed, run_seed, run_slow_node_seed, run_transfer_seed,
+    BenchmarkOptions, SlowNodeOptions, Statistics, Violation, run_backup_seed, run_benchmark, run_consumer_seed,
+    run_history_seed, run_ledger_seed, run_rejoin_seed, run_seed, run_slow_node_benchmark, run_slow_node_seed,
+    run_transfer_seed,
 };
 
 #[global_allocator]
@@ -69,6 +71,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     Benchmark(BenchmarkOptions),
+    SlowNodeBenchmark(SlowNodeOptions),
 }
 
 #[derive(Default)]
@@ -84,8 +87,10 @@ fn main() -> ExitCode {
     if let Some(level) = arguments.log {
         tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_ansi(false).init();
     }
-    if let Some(Command::Benchmark(options)) = &arguments.command {
-        return print_benchmark(options);
+    match &arguments.command {
+        Some(Command::Benchmark(options)) => return print_report(run_benchmark(options)),
+        Some(Command::SlowNodeBenchmark(options)) => return print_report(run_slow_node_benchmark(options)),
+        None => {}
     }
     let thread_count = arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (start_time, started_count, totals) = (Instant::now(), AtomicU64::new(0), Mutex::new(Totals::default()));
@@ -105,8 +110,8 @@ fn main() -> ExitCode {
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn print_benchmark(options: &BenchmarkOptions) -> ExitCode {
-    match run_benchmark(options) {
+fn print_report(result: Result<impl Display, Violation>) -> ExitCode {
+    match result {
         Ok(report) => {
             print!("{report}");
             ExitCode::SUCCESS

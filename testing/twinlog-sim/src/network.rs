@@ -6,6 +6,9 @@ use rand::Rng;
 
 use crate::{Fault, Simulation, event::Event};
 
+/// The lower bound of Linux on the timeout of a retransmission.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// One or more hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
@@ -68,6 +71,23 @@ impl Simulation {
         distance + delay + self.draw_duration(delay / 2) + self.draw_latency(self.config.network_latency)
     }
 
+    /// Returns whether a [`Fault::PacketLoss`] takes the next packet from `sender` to `receiver`.
+    pub(crate) fn draw_packet_loss(&mut self, sender: Target, receiver: Target) -> bool {
+        let get_percent = |fault: &Fault| match *fault {
+            Fault::PacketLoss { node_id, percent } if [sender, receiver].contains(&Target::Node(node_id)) => {
+                Some(percent)
+            }
+            _ => None,
+        };
+        self.faults.values().find_map(get_percent).is_some_and(|percent| self.random.random_ratio(percent, 100))
+    }
+
+    /// Returns by how much losses delay a packet that no other follows. The timeout doubles with each loss.
+    pub(crate) fn draw_loss_delay(&mut self, sender: Target, receiver: Target) -> Duration {
+        let loss_count = (0..5).take_while(|_| self.draw_packet_loss(sender, receiver)).count();
+        MIN_RETRANSMISSION_TIMEOUT * ((1 << loss_count) - 1)
+    }
+
     /// Sends a request or a reply. Across a cut it is lost, or arrives after the cut has ended.
     pub(crate) fn send_message(&mut self, sender: Target, receiver: Target, event: Event) {
         if !self.is_cut(sender, receiver) || self.random.random() {
@@ -80,7 +100,7 @@ impl Simulation {
         if self.is_cut(sender, receiver) {
             self.stalled_messages.push((sender, receiver, event));
         } else {
-            let latency = self.draw_network_latency(sender, receiver);
+            let latency = self.draw_network_latency(sender, receiver) + self.draw_loss_delay(sender, receiver);
             self.schedule(latency, event);
         }
     }

@@ -1,7 +1,7 @@
 //! Decides how far a leader's log is safe enough to pay its credits, to seal it and to back it up (X3, X21).
 //!
 //! [`ReplicationState`] says what a reply may promise about the copies of a write. Every other use of those copies asks
-//! [`LogSafety`], which differs from it in a rebuild and in a bypass, and knows the racks.
+//! [`LogSafety`], which differs from it in a rebuild, and knows the racks.
 
 use twinlog_consensus::LogIndex;
 
@@ -75,9 +75,6 @@ impl Group {
         let rebuild_index = self.is_rebuilding().then(|| self.get_rebuild_index(context));
         if rebuild_index.is_some() && self.has_rebuild_tail(context) {
             copies.tail_index = self.replica.get_commit_index();
-        } else if self.is_bypassed_peer_following(context) {
-            // A credit that relies on a tail makes every payee's node sweep all groups (X20), and some node is always slow.
-            copies.tail_index = LogIndex(0);
         }
         LogSafety {
             copies,

@@ -234,10 +234,10 @@ impl Shard {
             outputs: &mut context.outputs,
         };
         let samples_latency = format_version >= ClusterVersion::V7 && context.config.bypass_slow_nodes;
-        let recent_flush = context.stages.find_recent_delay(now.monotonic);
+        context.slowness.record_own_delay(now.monotonic, context.stages.find_recent_delay(now.monotonic));
         context.peers.output_frames(io, report, |node_id, report| {
             if samples_latency {
-                context.slowness.fill_report(now.monotonic, node_id, recent_flush, &mut report.extension);
+                context.slowness.fill_report(now.monotonic, node_id, &mut report.extension);
             }
             report.extension.estimate_offset_ms = context.clock.get_estimate_offset_ms(now);
             context.clock.fill_report(now, node_id, report);

@@ -15,6 +15,10 @@ const FIRST_SAMPLE_DELAY: Duration = Duration::from_millis(1500);
 const JUDGED_SLOT_COUNT: usize = 8;
 /// Older slots are forgotten, so that a link without traffic has no verdict.
 const MAX_SLOT_AGE: u32 = 24;
+/// The slots in which the rare stalls of a lossy link add up.
+const STALL_WINDOW_SLOT_COUNT: u32 = 40;
+/// The slots of a constant delay, followed by those that show its end. Random losses hardly ever have this pattern.
+const ENDED_DELAY_PATTERN: u64 = 0b1_1111_1110_0000;
 
 /// One part of the time that a peer takes to acknowledge an entry.
 #[derive(Clone, Copy, Default)]
@@ -23,7 +27,7 @@ pub(super) struct LatencySeries {
     slot_max_us: Option<u32>,
     /// Bit `n` stands for the slot that has ended `n` slots before the last.
     judged_slots: u32,
-    slow_slots: u32,
+    slow_slots: u64,
     /// The sample of the last slow slot.
     slow_latency_us: u32,
 }
@@ -42,7 +46,10 @@ impl LatencySeries {
         let judged = self.slot_max_us.take().zip(threshold_us);
         let slow = judged.filter(|(latency_us, threshold_us)| latency_us > threshold_us);
         self.judged_slots = (self.judged_slots << 1 | u32::from(judged.is_some())) & ((1 << MAX_SLOT_AGE) - 1);
-        self.slow_slots = self.slow_slots << 1 | u32::from(slow.is_some());
+        self.slow_slots = (self.slow_slots << 1 | u64::from(slow.is_some())) & ((1 << STALL_WINDOW_SLOT_COUNT) - 1);
+        if self.slow_slots & 0x1fff == ENDED_DELAY_PATTERN && self.judged_slots & 0x1f == 0x1f {
+            self.slow_slots = 0;
+        }
         self.slow_latency_us = slow.map_or(self.slow_latency_us, |(latency_us, _)| latency_us);
     }
 
@@ -54,6 +61,11 @@ impl LatencySeries {
     pub fn count_slow_slots(self) -> usize {
         let ages = (0..MAX_SLOT_AGE).filter(|age| self.judged_slots >> age & 1 == 1).take(JUDGED_SLOT_COUNT);
         ages.filter(|age| self.slow_slots >> age & 1 == 1).count()
+    }
+
+    /// Returns how many of the latest [`STALL_WINDOW_SLOT_COUNT`] slots were slow.
+    pub fn count_stalls(self) -> usize {
+        self.slow_slots.count_ones() as usize
     }
 
     pub fn get_slow_latency_us(self) -> u32 {

@@ -29,6 +29,11 @@ const SLOW_MARGIN_US: u32 = 5000;
 /// A peer is found slow with this many slow slots among its latest eight. A single stall fills only one. A lower count for a
 /// peer that is slow already would let the ordinary outliers of a noisy disk prolong its episode without end.
 const MIN_SLOW_SLOT_COUNT: usize = 4;
+/// So it is if as many round trips of the last 4 s have stalled, beyond this multiple of the other peers' median count.
+/// A peer that is slow already needs half as many, because the losses of its links are random.
+const STALL_FACTOR: usize = 3;
+/// Long flushes that take this much of a slot are reported even if a short one has followed. The outliers of a healthy disk are not.
+const MIN_THROTTLED_DURATION: Duration = Duration::from_millis(25);
 /// A node finds at most one of this many peers slow, rounded up. On shared hosts, a tenth of the machines are slow at any time.
 const PEERS_PER_VERDICT: usize = 5;
 /// One verdict can come from a fault of the link or of the observer.
@@ -43,11 +48,18 @@ struct PeerState {
     /// The same from the peer's latest report.
     remote_verdict: Option<bool>,
     is_slow: bool,
-    /// Set if a round trip of the latest slots was slow.
-    has_slow_round_trip: bool,
+    /// A long flush of this node that no sample for the peer has had yet, with the time at which it is outdated.
+    unreported_delay: Option<(MonotonicTime, Duration)>,
 }
 
 impl PeerState {
+    fn has_slow_samples(&self, usual_stall_count: Option<usize>) -> bool {
+        let margin = if self.is_slow { MIN_SLOW_SLOT_COUNT / 2 } else { MIN_SLOW_SLOT_COUNT };
+        self.count_slow_slots() >= MIN_SLOW_SLOT_COUNT
+            || usual_stall_count
+                .is_some_and(|count| self.samples.round_trips.count_stalls() >= count * STALL_FACTOR + margin)
+    }
+
     fn count_slow_slots(&self) -> usize {
         self.samples.round_trips.count_slow_slots().max(self.samples.flushes.count_slow_slots())
     }
@@ -61,6 +73,10 @@ pub(crate) struct SlownessMonitor {
     slow_peer_count: usize,
     slot_end: MonotonicTime,
     episodes: Episodes,
+    /// The argument of the last [`Self::record_own_delay`].
+    own_delay: Option<Duration>,
+    /// The end of a window of [`SLOT_DURATION`], and the sum of the long delays in it.
+    long_delays: (MonotonicTime, Duration),
 }
 
 impl SlownessMonitor {
@@ -78,9 +94,11 @@ impl SlownessMonitor {
         self.slow_peer_count
     }
 
-    /// Returns whether `node_id` has recently answered a frame late, and not only flushed late.
-    pub fn has_slow_round_trip(&self, node_id: NodeId) -> bool {
-        self.peers.get(&node_id).is_none_or(|peer| peer.has_slow_round_trip)
+    /// Returns whether `node_id` has recently flushed late, and answered every frame in time.
+    pub fn has_only_slow_flushes(&self, node_id: NodeId) -> bool {
+        self.peers.get(&node_id).is_some_and(|PeerState { samples, .. }| {
+            samples.flushes.count_slow_slots() > 0 && samples.round_trips.count_slow_slots() == 0
+        })
     }
 
     /// Returns the latest slow round trip and the latest slow flush of `node_id`, each of which is zero without one.
@@ -110,19 +128,30 @@ impl SlownessMonitor {
         was_slow != report.is_slow
     }
 
-    /// Completes the report for `node_id`. `recent_flush` is the duration of a flush that has just ended.
-    pub fn fill_report(
-        &mut self,
-        now: MonotonicTime,
-        node_id: NodeId,
-        recent_flush: Option<Duration>,
-        report: &mut ReportExtension,
-    ) {
+    /// Notes the duration of a flush that has just ended, or of a late tick. A throttled disk follows each long flush with short
+    /// ones, which must not hide it from the next sample.
+    pub fn record_own_delay(&mut self, now: MonotonicTime, delay: Option<Duration>) {
+        let is_new = mem::replace(&mut self.own_delay, delay) != delay;
+        let Some(delay) = delay.filter(|delay| is_new && delay.as_micros() > SLOW_MARGIN_US.into()) else { return };
+        let (window_end, total_delay) = &mut self.long_delays;
+        if now >= *window_end {
+            (*window_end, *total_delay) = (now + SLOT_DURATION, Duration::ZERO);
+        }
+        *total_delay += delay;
+        if *total_delay >= MIN_THROTTLED_DURATION {
+            self.peers.values_mut().for_each(|peer| peer.unreported_delay = Some((now + SLOT_DURATION, delay)));
+        }
+    }
+
+    /// Completes the report for `node_id`.
+    pub fn fill_report(&mut self, now: MonotonicTime, node_id: NodeId, report: &mut ReportExtension) {
         report.is_slow = self.episodes.is_active();
         let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| peer.is_in_other_rack) else { return };
         peer.samples.fill_report(now, report);
         if report.sent_at_us.is_some() {
-            report.recent_flush_us = recent_flush.map(|duration| duration.as_micros().try_into().unwrap_or(u32::MAX));
+            let delay = peer.unreported_delay.take().filter(|(expires_at, _)| now < *expires_at);
+            let delay = delay.map(|(_, delay)| delay).max(self.own_delay);
+            report.recent_flush_us = delay.map(|duration| duration.as_micros().try_into().unwrap_or(u32::MAX));
             report.finds_recipient_slow = peer.own_verdict;
         }
     }
@@ -148,30 +177,33 @@ impl SlownessMonitor {
 
     /// Compares each peer with the others in the same slot, in which a stall of this node or of the rack link has delayed all.
     fn judge_slot(&mut self, get_series: fn(&mut LinkSamples) -> &mut LatencySeries) {
-        let mut latencies_us =
-            Vec::from_iter(self.peers.values_mut().filter_map(|peer| get_series(&mut peer.samples).get_slot_max_us()));
-        latencies_us.sort_unstable();
-        // Only a peer above the median can be slow, so this is the upper median of the others.
-        let median_us = (latencies_us.len() > 1).then(|| latencies_us[(latencies_us.len() - 1) / 2]);
+        let median_us =
+            find_median(self.peers.values_mut().filter_map(|peer| get_series(&mut peer.samples).get_slot_max_us()));
         let threshold_us = median_us.map(|median| median.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN_US));
         self.peers.values_mut().for_each(|peer| get_series(&mut peer.samples).end_slot(threshold_us));
     }
 
     /// The peers that are slow already have the first claim to the limited verdicts, and then the slowest.
     fn update_verdicts(&mut self) {
-        let max_count = self.peers.values().filter(|peer| peer.is_in_other_rack).count().div_ceil(PEERS_PER_VERDICT);
-        let mut suspects = Vec::new();
-        for peer in self.peers.values_mut() {
-            peer.has_slow_round_trip = peer.samples.round_trips.count_slow_slots() > 0;
+        let mut peers = Vec::from_iter(self.peers.values_mut().filter(|peer| peer.is_in_other_rack));
+        let max_count = peers.len().div_ceil(PEERS_PER_VERDICT);
+        for peer in &mut peers {
             peer.own_verdict = (peer.samples.round_trips.count_judged_slots() >= MIN_SLOW_SLOT_COUNT).then_some(false);
-            // A slow peer keeps its share until its episode has ended.
-            if peer.is_in_other_rack && (peer.is_slow || peer.count_slow_slots() >= MIN_SLOW_SLOT_COUNT) {
-                suspects.push(peer);
-            }
         }
-        suspects.sort_by_key(|peer| Reverse((peer.is_slow, peer.count_slow_slots())));
-        for peer in suspects.into_iter().take(max_count).filter(|peer| peer.count_slow_slots() >= MIN_SLOW_SLOT_COUNT) {
+        let judged_peers = peers.iter().filter(|peer| peer.own_verdict.is_some());
+        let usual_stall_count = find_median(judged_peers.map(|peer| peer.samples.round_trips.count_stalls()));
+        // A slow peer keeps its share until its episode has ended.
+        peers.retain(|peer| peer.is_slow || peer.has_slow_samples(usual_stall_count));
+        peers.sort_by_key(|peer| Reverse((peer.is_slow, peer.count_slow_slots())));
+        for peer in peers.into_iter().take(max_count).filter(|peer| peer.has_slow_samples(usual_stall_count)) {
             peer.own_verdict = Some(true);
         }
     }
+}
+
+/// Only a peer above the result can be slow, so that is the upper median of the others. One peer has none.
+fn find_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    (values.len() > 1).then(|| values[(values.len() - 1) / 2])
 }

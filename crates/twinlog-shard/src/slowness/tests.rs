@@ -9,9 +9,11 @@ const STEP_MS: u64 = 10;
 struct Latencies {
     frame_ms: u64,
     flush_ms: u64,
+    /// That of another flush which ends before the frame.
+    next_flush_ms: Option<u64>,
 }
 
-const FAST: Latencies = Latencies { frame_ms: 0, flush_ms: 1 };
+const FAST: Latencies = Latencies { frame_ms: 0, flush_ms: 1, next_flush_ms: None };
 const SLOW_DISK: Latencies = Latencies { flush_ms: 12, ..FAST };
 const SLOW_LINK: Latencies = Latencies { frame_ms: 20, ..FAST };
 
@@ -55,9 +57,12 @@ impl Cluster {
                 if self.time_ms.is_multiple_of(50) {
                     monitor.handle_tick(now, self.is_busy, |_| true);
                 }
+                for flush_ms in [latencies.flush_ms, latencies.next_flush_ms.unwrap_or(latencies.flush_ms)] {
+                    monitor.record_own_delay(now, Some(Duration::from_millis(flush_ms)));
+                }
                 for recipient_id in node_ids.clone().filter(|id| *id != sender_id) {
-                    let (mut report, flush) = (ReportExtension::default(), Duration::from_millis(latencies.flush_ms));
-                    monitor.fill_report(now, NodeId(recipient_id), Some(flush), &mut report);
+                    let mut report = ReportExtension::default();
+                    monitor.fill_report(now, NodeId(recipient_id), &mut report);
                     let frames = self.frames.entry(self.time_ms + latencies.frame_ms).or_default();
                     frames.push((sender_id, recipient_id, report));
                 }
@@ -82,7 +87,7 @@ fn slow_disk_or_link_is_known_to_all_peers_after_600_ms() {
         assert_eq!(cluster.run_for(2000, |_, _| FAST), []);
         assert_eq!(cluster.run_for(600, slow_down_nodes(&[1], latencies)), [1]);
         assert!([0, 3].iter().all(|id| cluster.monitors[*id].is_peer_slow(NodeId(1))));
-        assert_eq!(cluster.monitors[0].has_slow_round_trip(NodeId(1)), latencies.frame_ms > 0);
+        assert_eq!(cluster.monitors[0].has_only_slow_flushes(NodeId(1)), latencies.frame_ms == 0);
         assert_eq!(cluster.run_for(5000, slow_down_nodes(&[1], latencies)), [1]);
     }
 }
@@ -95,6 +100,30 @@ fn recurring_stalls_make_a_node_slow_and_a_single_one_does_not() {
             _ => FAST,
         };
         assert_eq!(Cluster::new(8).run_for(4000, get_latencies), expected);
+    }
+}
+
+#[test]
+fn throttled_disk_is_slow_although_a_short_flush_follows_each_long_one() {
+    let get_latencies = |node_id, time_ms: u64| match node_id {
+        1 if time_ms.is_multiple_of(100) => Latencies { flush_ms: 95, next_flush_ms: Some(1), ..FAST },
+        _ => FAST,
+    };
+    assert_eq!(Cluster::new(8).run_for(700, get_latencies), [1]);
+}
+
+#[test]
+fn rare_stalls_make_a_node_slow_unless_the_other_links_have_them_too() {
+    for (lossy_node_ids, expected) in [(&[1][..], vec![1]), (&[1, 3, 5, 7], vec![])] {
+        let get_latencies = |node_id, time_ms: u64| {
+            let is_stalled =
+                lossy_node_ids.contains(&node_id) && (time_ms + u64::from(node_id) * 100).is_multiple_of(700);
+            if is_stalled { SLOW_LINK } else { FAST }
+        };
+        let mut cluster = Cluster::new(8);
+        for duration_ms in [3500, 2500, 2500, 2500] {
+            assert_eq!(cluster.run_for(duration_ms, get_latencies), expected);
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod load;
 mod report;
+mod slow_nodes;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::{ops::Range, time::Duration};
 use clap::{Parser, ValueEnum, value_parser};
 pub(crate) use load::{CALL_TIMEOUT, CallSample};
 pub use report::{BenchmarkReport, LatencySummary, PhaseReport};
+pub use slow_nodes::{SlowNodeOptions, SlowNodeReport, SlownessCause, run_slow_node_benchmark};
 use twinlog_cluster::MetadataChange;
 use twinlog_consensus::{GroupState, ReplicationSet};
 use twinlog_proto::{BOTH_RACKS, v1::ClusterMetadata};

@@ -6,12 +6,13 @@ use twinlog_cluster::{MetadataChange, MoveGoal};
 use twinlog_consensus::{CommitMode, Replica};
 use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
-    AppendRequest, CreditState, GetRequest, NewRecord, SealRequest, call::Request, call_reply::Result as CallResult,
+    AppendRequest, CreditState, ErrorCode, GetRequest, ListCreditsRequest, NewRecord, SealRequest, call::Request,
+    call_reply::Result as CallResult,
 };
 use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Statistics, Target, Violation, run_slow_node_seed};
 
 use crate::support::*;
-use crate::transfers::execute_transfer;
+use crate::transfers::{execute_transfer, trim_group};
 
 const NODE_COUNT: u32 = 6;
 const GROUP_COUNT: u32 = 18;
@@ -90,6 +91,19 @@ fn check_service(simulation: &mut Simulation) -> TestResult {
     let (copies, latency) = time_append(simulation, 2)?;
     assert!(copies == (2, false) && latency >= DELAY, "{copies:?} after {latency:?}");
     Ok(())
+}
+
+fn get_end_offset(simulation: &mut Simulation, group: u32) -> Result<u64, Violation> {
+    match simulation.execute_request(group, ListCreditsRequest { group, ..Default::default() }.into())? {
+        Some(CallResult::ListCredits(reply)) => Ok(reply.end_offset),
+        result => panic!("the credits of group {group} are {result:?}"),
+    }
+}
+
+/// Returns a group that has no replica on `node_ids`.
+fn find_other_group(simulation: &Simulation, node_ids: &[u32]) -> u32 {
+    let placements = &simulation.get_metadata().groups;
+    placements.iter().position(|placement| placement.list_node_ids().all(|id| !node_ids.contains(&id))).unwrap() as u32
 }
 
 fn finish_without_operator(mut simulation: Simulation) -> TestResult {
@@ -186,17 +200,70 @@ fn credits_seals_the_backup_and_the_repair_cursors_go_on() -> TestResult {
     simulation.run_for(10 * SECOND)?;
     let restorable_times = simulation.load_backup_catalog()?.get_restorable_times();
     assert!(restorable_times.last().is_some_and(|times| *times.end() > start_ms), "{restorable_times:?}");
-    assert_eq!(simulation.sum_metric("sweep_probes")?, 0);
+
+    // Trims follow the log, also in the groups whose credits keep relying on the tails.
+    let end_offsets =
+        (0..GROUP_COUNT).map(|group| get_end_offset(&mut simulation, group)).collect::<Result<Vec<_>, _>>()?;
+    simulation.run_for(3 * SECOND)?;
+    for (group, end_offset) in (0..).zip(end_offsets) {
+        assert_eq!(trim_group(&mut simulation, group, Some(end_offset))?, None, "group {group}");
+    }
 
     // The sweeps after another outage must pass the groups of the slow node.
     simulation.inject_fault(Fault::Kill { node_id: 4 }, 3 * SECOND);
     simulation.run_for(3 * SECOND)?;
+    simulation.set_request_rate(0.0);
     assert!(!simulation.list_groups_with_repair_cursor().is_empty());
     simulation.run_until("the cursors are deleted", SETTLE_TIMEOUT, |simulation| {
         Ok(simulation.list_groups_with_repair_cursor().is_empty())
     })?;
     assert!(find_bypass_holder(&simulation).is_some());
     simulation.finish_with_backup()
+}
+
+#[test]
+fn credits_and_seals_do_not_wait_for_the_slow_peer() -> TestResult {
+    for (seed, fault) in [(0, SLOW_DISK), (1, SLOW_LINKS)] {
+        let (mut simulation, _) = start_bypass(create_config(seed), fault)?;
+        simulation.run_for(SECOND)?;
+        let other = find_other_group(&simulation, &[NODE_B]);
+        let mut latencies = [const { Vec::new() }; 3];
+        for _ in 0..21 {
+            for (index, (source, destination)) in [(0, other), (other, 0)].into_iter().enumerate() {
+                let start_time = simulation.get_time();
+                assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+                latencies[index].push(simulation.get_time() - start_time);
+            }
+            let (start_time, logical_time) = (simulation.get_time(), simulation.get_unix_ms());
+            let request = SealRequest { group: 0, logical_time, ..Default::default() };
+            assert!(matches!(simulation.call_node(NODE_A, 0, request.into())?, Some(CallResult::Seal(_))));
+            latencies[2].push(simulation.get_time() - start_time);
+        }
+        latencies.iter_mut().for_each(|latencies| latencies.sort());
+        assert!(latencies.iter().all(|latencies| latencies[10] < DELAY * 3 / 4), "{fault:?}: {latencies:?}");
+        finish_without_operator(simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn partner_keeps_a_credit_that_only_the_leader_and_the_holder_had() -> TestResult {
+    for is_source_bypassing in [true, false] {
+        let (mut simulation, _) = start_bypass(create_config(0), SLOW_LINKS)?;
+        simulation.set_request_rate(0.0);
+        let holder_node_id = find_bypass_holder(&simulation).unwrap();
+        let other = find_other_group(&simulation, &[NODE_A, NODE_B, holder_node_id]);
+        simulation.start_fault(Fault::OneWayCut { from: Target::Node(NODE_A), to: Target::Node(NODE_B) });
+        let (source, destination) = if is_source_bypassing { (0, other) } else { (other, 0) };
+        assert_eq!(execute_transfer(&mut simulation, source, destination)?, Ok(CreditState::Applied));
+        for node_id in [NODE_A, holder_node_id] {
+            simulation.start_fault(Fault::PowerLoss { node_id });
+        }
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(trim_group(&mut simulation, other, None)?, Some(ErrorCode::HeldByCursor));
+        finish_without_operator(simulation)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -701,7 +701,7 @@ fn lose_entries_of_group(
 }
 
 /// Returns the error of a trim of `group` to `before_offset`, or to its end.
-fn trim_group(
+pub fn trim_group(
     simulation: &mut Simulation,
     group: u32,
     before_offset: Option<u64>,

@@ -11,8 +11,8 @@ use twinlog_storage::StorageError;
 use super::row_lookup::RowLookup;
 use crate::background::BackgroundTask;
 use crate::calls::{Caller, CreditWaits};
-use crate::channels::NodeChannels;
 use crate::channels::message::ReplyAddress;
+use crate::channels::{NodeChannels, SweepScope};
 use crate::context::ShardContext;
 use crate::counters::Counters;
 use crate::group::Group;
@@ -187,9 +187,10 @@ impl<'a> LeaderLog<'a> {
         Some((self.group.get_group_time(self.context).get_time_before_step_ms(), can_expire))
     }
 
-    /// Keeps the records from the next offset on for a repair (X20).
-    pub fn hold_trims_for_repair(&mut self) -> Option<()> {
-        self.group.hold_trims_for_repair(self.context, self.get_state().get_next_offset())
+    /// Keeps the records from the next offset on for a repair after the loss of `source_group` (X20).
+    pub fn hold_trims_for_repair(&mut self, source_group: GroupId) -> Option<()> {
+        let offset = self.get_state().get_next_offset();
+        self.group.hold_trims_for_repair(self.context, offset, SweepScope::Group(source_group))
     }
 
     /// Notes that the next entry has a credit whose debit only this rack has (X23).

@@ -50,7 +50,7 @@ impl Group {
     /// Returns whether commits and reads wait only for the peer's echo, because a call on the witness would be no faster (B2).
     pub(in crate::group) fn relies_on_echoes(&self, context: &ShardContext) -> bool {
         self.is_bypassed_peer_following(context)
-            && self.replica.get_peer().is_some_and(|peer| !context.slowness.has_slow_round_trip(peer.node_id))
+            && self.replica.get_peer().is_some_and(|peer| context.slowness.has_only_slow_flushes(peer.node_id))
     }
 
     /// Returns whether a bypass epoch commits even if its peer is silent.
@@ -99,10 +99,6 @@ impl Group {
             return self.await_bypass_fence(context, peer) && is_useful;
         }
         let Some(tail) = self.replica.get_holder_progress() else { return false };
-        // A pair would report one copy until the witness has recorded it (R7), and no other epoch can start.
-        if context.witness.get_rollback_driver().count_unanswered_calls() > 1 && self.has_intact_store(context) {
-            return !self.has_holder_failed(context);
-        }
         let keeps_holder =
             is_fit_holder(context, tail.holder) && !context.tails.get_candidates().is_leaving(tail.holder);
         let budget_share_bytes = context.storage.get_tail_usage().budget_bytes / TAIL_BUDGET_DIVISOR;
@@ -134,6 +130,11 @@ impl Group {
             // A holder cannot hold back a credit (X23).
             && !self.may_have_exposed_credits(context)
             && !matches!(self.choose_leader(context, placement, peer, false), LeaderChoice::Peer(_))
+    }
+
+    /// Returns whether the leader pairs only after an answer of the witness. Without that it would report one copy (R7).
+    pub(super) fn keeps_bypass_without_witness(&self, context: &ShardContext) -> bool {
+        self.commits_without_bypassed_peer(context) && self.has_intact_store(context)
     }
 
     /// Only a pair restores the register of a lost store (R13).

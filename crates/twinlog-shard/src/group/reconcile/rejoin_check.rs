@@ -1,7 +1,7 @@
 //! Keeps a solo leader that a copy of its disk has replaced from pairing with its follower (R7).
 //!
 //! A pair needs no witness, so the store is asked before the rejoin. The leader's record shows the copy, and so does the
-//! term in the register. If neither replica reaches the store, the rejoin goes ahead.
+//! term in the register. If neither replica reaches the store, the rejoin goes ahead, except after a bypass.
 
 use std::time::Duration;
 
@@ -45,7 +45,8 @@ impl Group {
             (context.now.monotonic, self.replica.get_epoch(), context.witness.get_waits().get_next_round());
         let round_trip = context.witness.get_registers().get_round_trip();
         let deadline = now + get_witness_timeout(context.config.link_timeout, round_trip);
-        let is_unanswered = self.is_rejoin_check_unanswered(context);
+        let (is_unanswered, needs_witness) =
+            (self.is_rejoin_check_unanswered(context), self.keeps_bypass_without_witness(context));
         self.reconcile.rejoin_check.take_if(|check| check.epoch != epoch || (check.is_link_new && !is_unanswered));
         let check = self.reconcile.rejoin_check.get_or_insert(RejoinCheck {
             epoch,
@@ -56,8 +57,9 @@ impl Group {
         });
         let must_ask_again = std::mem::take(&mut check.is_link_new) && check.has_asked_follower;
         let has_follower_had_time = check.has_asked_follower && !must_ask_again && now >= check.deadline;
-        if context.witness.get_waits_mut().require_round(self.id, check.round) || has_follower_had_time {
-            return true;
+        let has_answer = context.witness.get_waits_mut().require_round(self.id, check.round);
+        if has_answer || needs_witness || has_follower_had_time {
+            return has_answer || !needs_witness;
         }
         if must_ask_again || now >= check.deadline {
             let timeout = if must_ask_again { context.config.campaign_timeout } else { FOLLOWER_READ_TIMEOUT };

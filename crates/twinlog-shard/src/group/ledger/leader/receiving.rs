@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::task::Poll;
 
-use twinlog_consensus::{LogIndex, NodeId, ReadRound, prefetch_front};
+use twinlog_consensus::{GroupId, LogIndex, NodeId, ReadRound, prefetch_front};
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery, DeliveryPriority, Rows};
 
@@ -183,8 +183,8 @@ impl LedgerLeader {
                     && (!is_confined_to_rack || log.get_metadata().spans_racks(&[log.get_node_id().0, sender.0])))
                 || (has_repairable_loss && receiver.awaits_repair(delivery, rows))
         });
-        if inbox.iterate_batch().any(|delivery| delivery.relies_on_tail) {
-            log.hold_trims_for_repair()?;
+        for delivery in inbox.iterate_batch().filter(|delivery| delivery.relies_on_tail) {
+            log.hold_trims_for_repair(GroupId(delivery.source_group))?;
         }
         if inbox.iterate_batch().any(|delivery| delivery.relies_on_local_tail) {
             log.record_exposed_credit();

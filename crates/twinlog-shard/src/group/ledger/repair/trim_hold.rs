@@ -1,17 +1,24 @@
 //! Keeps trims away from the records that a repair of the channels may need (X20).
 
+use twinlog_consensus::GroupId;
 use twinlog_state_machine::{Acknowledgement, Cursor};
 use twinlog_storage::{Lookup, ReadId};
 
-use crate::channels::{CursorRelease, CursorSearch, Leadership};
+use crate::channels::{CursorRelease, CursorSearch, Leadership, SweepScope};
 use crate::context::ShardContext;
 use crate::group::Group;
 
 impl Group {
-    /// Keeps the records from `offset` on until a later sweep has ended. Returns `None` if the replica accepts no command.
-    pub(in crate::group) fn hold_trims_for_repair(&mut self, context: &mut ShardContext, offset: u64) -> Option<()> {
+    /// Keeps the records from `offset` on until a later sweep of `scope` has ended. Returns `None` if the replica accepts no command.
+    pub(in crate::group) fn hold_trims_for_repair(
+        &mut self,
+        context: &mut ShardContext,
+        offset: u64,
+        scope: SweepScope,
+    ) -> Option<()> {
+        let (now, held_offset) = (context.now.monotonic, self.find_repair_offset());
         let start_offset = self.leader_state.as_ref()?.state.get_start_offset();
-        if self.find_repair_offset().is_none_or(|held| offset < held) {
+        if held_offset.is_none_or(|held| offset < held) {
             // A peer that lacks the space for a snapshot needs every entry after its log, to catch up in steps.
             let has_peer_log = self.is_solo() && !self.is_rebuilding();
             let offset =
@@ -19,7 +26,11 @@ impl Group {
             let cursor = Cursor { offset, generation: self.get_generation(context).0, is_holding: true };
             self.log_repair_cursor(context, Some(cursor))?;
         }
-        context.channels.get_repair_cursors_mut().record_use(context.now.monotonic, self.get_leadership());
+        let cursors = context.channels.get_repair_cursors_mut();
+        if held_offset.is_none() {
+            cursors.record_new_cursor(now, self.get_leadership());
+        }
+        cursors.record_use(now, self.get_leadership(), scope);
         Some(())
     }
 
@@ -33,7 +44,7 @@ impl Group {
         if let Some(leader) = self.leader_state.as_ref().filter(|leader| leader.state.has_ledger()) {
             // No sweep from before the recovery may advance the cursor.
             context.channels.get_repair_cursors_mut().forget_cursor(self.id);
-            self.hold_trims_for_repair(context, leader.state.get_start_offset());
+            self.hold_trims_for_repair(context, leader.state.get_start_offset(), SweepScope::AllGroups);
         }
     }
 
@@ -55,7 +66,12 @@ impl Group {
 
     /// Keeps the copies of the debits that the settlement of an `acknowledgement` logs if that relies on a tail. On a full disk,
     /// the acknowledgement of a trimmed debit counts as one of a single copy, so that the outbox keeps it.
-    pub fn hold_acknowledged_debits(&mut self, context: &mut ShardContext, acknowledgement: &mut Acknowledgement) {
+    pub fn hold_acknowledged_debits(
+        &mut self,
+        context: &mut ShardContext,
+        destination_group: GroupId,
+        acknowledgement: &mut Acknowledgement,
+    ) {
         let Some(state) = self.leader_state.as_ref().map(|leader| &leader.state) else { return };
         let (ledger, sequence) = (state.get_ledger(), acknowledgement.first_sequence);
         if ledger.find_credit(sequence).is_some() && acknowledgement.relies_on_tail {
@@ -63,7 +79,7 @@ impl Group {
             acknowledgement.has_two_copies &= (offsets.start <= sequence
                 || !context.storage.get_pressure().is_disk_full)
                 && self.can_serve_calls(context)
-                && self.hold_trims_for_repair(context, offsets.end).is_some();
+                && self.hold_trims_for_repair(context, offsets.end, SweepScope::Group(destination_group)).is_some();
         }
     }
 
@@ -85,11 +101,14 @@ impl Group {
         if self.is_solo() && self.is_limiting_repair_cursors(context) {
             self.mark_ready(context);
         }
-        if self.find_safe_time(context).is_some() {
-            context
-                .channels
-                .get_repair_cursors_mut()
-                .request_sweep(context.now.monotonic, context.metadata.groups.len());
+        let own_safe_time = self.find_safe_time(context);
+        let cursors = context.channels.get_repair_cursors_mut();
+        // A trim beyond the peer's log would end a catch-up in steps.
+        if own_safe_time != Some(u64::MAX) {
+            cursors.include_group(self.id);
+        }
+        if own_safe_time.is_some() {
+            cursors.request_sweep(now, context.metadata.groups.len());
         }
         false
     }

@@ -1,5 +1,8 @@
 //! What the leaders of a node know about their repair cursors, and the sweeps that release those (X20).
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
@@ -8,7 +11,7 @@ use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, ReadRound, Term};
 use twinlog_storage::{Lookup, ReadId};
 
 use super::message::ReplyAddress;
-use super::sweep::{Sweep, SweepResult};
+use super::sweep::{Sweep, SweepResult, SweepScope};
 
 /// What one leadership knows about its repair cursor.
 struct TrimLimit {
@@ -20,6 +23,13 @@ struct TrimLimit {
     sampled_offset: u64,
     /// The search that waits for a read.
     search: Option<(ReadId, CursorSearch)>,
+}
+
+impl TrimLimit {
+    fn new(now: MonotonicTime, term: Term) -> Self {
+        // A sweep that has started earlier in this pass lacks the scope of an inherited cursor.
+        Self { term, used_at: now, sampled_at: MonotonicTime(now.0 + 1), sampled_offset: 0, search: None }
+    }
 }
 
 /// What the last sweep allows a leader to do with its cursor.
@@ -84,9 +94,20 @@ pub(crate) struct RepairCursors {
 }
 
 impl RepairCursors {
-    /// Notes that a new record relies on the cursor, so that only a later sweep can delete it.
-    pub fn record_use(&mut self, now: MonotonicTime, leadership: Leadership) {
+    /// Notes that the leader has logged a cursor where there was none, so that it knows all uses of that.
+    pub fn record_new_cursor(&mut self, now: MonotonicTime, (group_id, term): Leadership) {
+        self.trim_limits.insert(group_id, TrimLimit::new(now, term));
+    }
+
+    /// Notes that a new record relies on the cursor, so that only a later sweep of `scope` can delete it.
+    pub fn record_use(&mut self, now: MonotonicTime, leadership: Leadership, scope: SweepScope) {
         self.get_trim_limit(now, leadership).used_at = now;
+        self.sweep.extend_scope(scope);
+    }
+
+    /// Makes the next sweep include `group_id`, although no credit relies on it.
+    pub fn include_group(&mut self, group_id: GroupId) {
+        self.sweep.extend_scope(SweepScope::Group(group_id));
     }
 
     /// Forgets the uses and the sample of `group_id`, so that no earlier sweep moves its cursor.
@@ -136,10 +157,13 @@ impl RepairCursors {
         Some(limit.search.take_if(|(id, _)| *id == read_id)?.1)
     }
 
-    /// An earlier leader may have used the cursor until this one was elected, so a new term starts with a use.
+    /// An earlier leader may have used the cursor until this one was elected, so a new term starts with a use by any group.
     fn get_trim_limit(&mut self, now: MonotonicTime, (group_id, term): Leadership) -> &mut TrimLimit {
-        let create_limit = || TrimLimit { term, used_at: now, sampled_at: now, sampled_offset: 0, search: None };
-        let limit = self.trim_limits.entry(group_id).or_insert_with(create_limit);
+        let mut create_limit = || {
+            self.sweep.extend_scope(SweepScope::AllGroups);
+            TrimLimit::new(now, term)
+        };
+        let limit = self.trim_limits.entry(group_id).or_insert_with(&mut create_limit);
         if limit.term != term {
             *limit = create_limit();
         }
@@ -171,7 +195,7 @@ impl RepairCursors {
 
     /// Returns whether a sweep has found every group checked since the last forced recovery.
     pub fn is_recovery_repaired(&self) -> bool {
-        self.sweep.find_result_after(self.recovery_seen_at).is_some()
+        self.sweep.has_passed_all_groups_after(self.recovery_seen_at)
     }
 
     pub fn get_exposed_record(&self, group_id: GroupId) -> Option<&ExposedRecord> {
