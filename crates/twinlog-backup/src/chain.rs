@@ -118,7 +118,7 @@ fn format_file_name(number: u64) -> String {
 }
 
 /// Runs `compute` on another thread unless its `input_bytes` are few, which keeps the simulator deterministic.
-async fn run_computation<T: Send + 'static>(
+pub(crate) async fn run_computation<T: Send + 'static>(
     input_bytes: usize,
     compute: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T> {

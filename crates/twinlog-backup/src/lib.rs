@@ -3,6 +3,7 @@
 //! The groups are divided into *partitions*. Each has a *chain* of log files, with every entry of its groups, and one
 //! of base files, with occasional copies of their compacted logs. `docs/internals/backup.md` has the rules and the format.
 
+mod archive;
 mod catalog;
 mod chain;
 mod checksum;
@@ -24,6 +25,10 @@ mod settings;
 mod store;
 mod verification;
 
+pub use archive::{
+    ArchiveReader, ArchivedLog, CompactionOptions, CompactionSummary, LogStart, RecordId, TimeRange,
+    TrimmedArchiveError,
+};
 pub use catalog::{
     Backup, CURSOR_PREFIX, Catalog, CreationOptions, Descriptor, format_logical_time, format_time_ranges,
 };

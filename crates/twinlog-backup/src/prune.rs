@@ -17,6 +17,8 @@ const CONCURRENT_DELETION_COUNT: usize = 32;
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct PruneSummary {
     pub deleted_file_count: u64,
+    /// The log files that only the next compaction needs.
+    pub unarchived_file_count: u64,
     /// Set if the bucket has versioning, and so keeps the deleted files as noncurrent versions.
     pub keeps_versions: bool,
 }
@@ -31,10 +33,17 @@ impl Backup {
             .with_context(|| format!("the backup has no snapshot from {} on", format_logical_time(logical_time)))?;
         let logical_time = logical_time.max(*range.start());
         let (mut marker, mut deletions) = (catalog.pruned.clone(), Vec::new());
+        let (has_archive, mut unarchived_file_count) = (self.has_archive().await?, 0);
         for partition in 0..self.count_partitions() {
-            for (kind, first_needed_file) in self.find_first_needed_files(&catalog, partition, logical_time).await? {
+            for (kind, mut first_needed_file) in self.find_first_needed_files(&catalog, partition, logical_time).await?
+            {
                 let chain = self.get_chain(kind, partition);
                 let previous = marker.get_chain(&chain);
+                if has_archive && kind == ChainKind::Log {
+                    let number = self.find_first_unarchived_file(chain.groups.clone()).await?;
+                    unarchived_file_count += first_needed_file.saturating_sub(number.max(previous.first_needed_file));
+                    first_needed_file = first_needed_file.min(number);
+                }
                 if first_needed_file > previous.first_needed_file {
                     marker.first_logical_time = logical_time;
                     marker.chains.insert(chain.get_directory(), PrunedChain { first_needed_file, ..previous });
@@ -45,7 +54,7 @@ impl Backup {
         let deleted_file_count = deletions.iter().map(|(numbers, _)| numbers.end - numbers.start).sum();
         if deleted_file_count == 0 {
             repair_mirrored_document::<PruneMarker>(&self.store, PRUNE_MARKER_NAME).await;
-            return Ok(PruneSummary { deleted_file_count, keeps_versions: false });
+            return Ok(PruneSummary { deleted_file_count, unarchived_file_count, keeps_versions: false });
         }
         self.verify_plan(&self.select_files(&catalog, Some(logical_time)).await?, progress).await?;
         let is_unchanged =
@@ -63,7 +72,7 @@ impl Backup {
         write_mirrored_document(&self.store, PRUNE_MARKER_NAME, &marker).await?;
         self.store.delete_unfinished_files().await;
         self.store.create_reserve().await;
-        Ok(PruneSummary { deleted_file_count, keeps_versions })
+        Ok(PruneSummary { deleted_file_count, unarchived_file_count, keeps_versions })
     }
 
     async fn find_first_needed_files(

@@ -33,6 +33,8 @@ pub struct VerificationSummary {
     pub byte_count: u64,
     /// The records of the log files, including system records.
     pub record_count: u64,
+    pub archive_file_count: u64,
+    pub archive_byte_count: u64,
     pub restorable_times: Vec<RangeInclusive<u64>>,
     /// Set if the cluster is known to have had the state of the last snapshot up to this later time.
     pub idle_until_ms: Option<u64>,
@@ -69,7 +71,10 @@ impl Backup {
             let first = catalog.pruned.get_chain(&self.get_chain(last_id.kind, last_id.partition)).first_needed_file;
             files.extend((first..=last_id.number).map(|number| (FileId { number, ..last_id }, 0..u32::MAX)));
         }
-        let summary = self.verify_files(files, PrunedFiles::Skipped, progress).await?;
+        let mut summary = self.verify_files(files, PrunedFiles::Skipped, progress).await?;
+        let archive = self.verify_archive(MAX_LISTED_PROBLEM_COUNT).await?;
+        ensure!(archive.problems.is_empty(), CheckError { problems: archive.problems, failed_files: Vec::new() });
+        (summary.archive_file_count, summary.archive_byte_count) = (archive.file_count, archive.byte_count);
         // A concurrent `prune` can have released files and snapshots.
         catalog.pruned = PruneMarker::read_from(&self.store).await?;
         if catalog.pruned.first_logical_time != first_logical_time {

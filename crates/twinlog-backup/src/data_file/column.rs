@@ -7,7 +7,7 @@ use parquet::data_type::DataType;
 use parquet::file::{reader::RowGroupReader, writer::SerializedRowGroupWriter};
 
 /// Collects a required column, an optional one, or a required field of a list's elements.
-pub(super) struct ColumnBuilder<T: DataType> {
+pub(crate) struct ColumnBuilder<T: DataType> {
     values: Vec<T::T>,
     definition_levels: Vec<i16>,
     repetition_levels: Vec<i16>,
@@ -49,7 +49,7 @@ impl<T: DataType> ColumnBuilder<T> {
 }
 
 /// Lends the values of a [`ColumnBuilder`] in order.
-pub(super) struct ColumnReader<T: DataType> {
+pub(crate) struct ColumnReader<T: DataType> {
     column: ColumnBuilder<T>,
     value_position: Cell<usize>,
     level_position: Cell<usize>,
@@ -64,11 +64,14 @@ impl<T: DataType> Default for ColumnReader<T> {
 
 impl<T: DataType> ColumnReader<T> {
     pub fn read_column(row_group: &dyn RowGroupReader, column_index: usize) -> Result<Self> {
-        let mut reader = T::get_column_reader(row_group.get_column_reader(column_index)?)
-            .with_context(|| format!("column {column_index} has another type"))?;
+        Self::read_values(row_group.get_column_reader(column_index)?, row_group.metadata().num_rows() as usize)
+            .with_context(|| format!("column {column_index}"))
+    }
+
+    pub fn read_values(reader: parquet::column::reader::ColumnReader, row_count: usize) -> Result<Self> {
+        let mut reader = T::get_column_reader(reader).context("it has another type")?;
         let mut column = ColumnBuilder::<T>::default();
         let ColumnBuilder { values, definition_levels, repetition_levels } = &mut column;
-        let row_count = row_group.metadata().num_rows() as usize;
         reader.read_records(row_count, Some(definition_levels), Some(repetition_levels), values)?;
         Ok(Self { column, ..Self::default() })
     }

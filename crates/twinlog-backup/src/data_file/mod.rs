@@ -1,6 +1,6 @@
 //! One Parquet file: the rows of several groups, and the manifest in its footer.
 
-mod column;
+pub(crate) mod column;
 mod rows;
 
 use std::ops::Range;

@@ -2,6 +2,7 @@
 
 mod directory;
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,8 @@ use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum, S3ConditionalPut};
 use object_store::local::LocalFileSystem;
 use object_store::{
-    ClientConfigKey, Error, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutOptions, path::Path,
+    ClientConfigKey, Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    path::Path,
 };
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
@@ -107,8 +109,14 @@ impl BackupStore {
 
     /// Returns the contents of `name`, or `None` if it does not exist.
     pub(crate) async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
+        self.read_range(name, None).await
+    }
+
+    /// Like [`Self::read_object`], but returns only the bytes in any `range`.
+    pub(crate) async fn read_range(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         let read = async {
-            match limit_duration(self.objects.get(&self.get_path(name))).await? {
+            let options = GetOptions::new().with_range(range);
+            match limit_duration(self.objects.get_opts(&self.get_path(name), options)).await? {
                 Err(Error::NotFound { .. }) => anyhow::Ok(None),
                 Err(error) => Err(error.into()),
                 Ok(object) => Ok(Some(read_body(object).await?)),

@@ -1,5 +1,6 @@
 //! Runs the real copier of `twinlog backup run` on the simulated clock: up to two at once, which are killed at random.
 
+mod archive;
 mod check;
 mod replay;
 mod restore;
@@ -15,14 +16,16 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle};
-use twinlog_backup::{Backup, BackupStore, Cluster, Copier, CopierOptions, CopierStatus, CreationOptions, Part};
+use twinlog_backup::{
+    Backup, BackupStore, Cluster, CompactionSummary, Copier, CopierOptions, CopierStatus, CreationOptions, Part,
+};
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
 };
 
 pub(crate) use self::restore::{RESTORE_CLIENT_ID, RestoreCalls};
-use self::{check::BackupCheck, store::FaultyStore};
+use self::{archive::create_compaction_options, check::BackupCheck, store::FaultyStore};
 use crate::clock::convert_to_unix_ms;
 use crate::{Simulation, Target, Violation, checker::OperationId, config::choose, event::Event, violation::violation};
 
@@ -107,6 +110,9 @@ pub(crate) struct SimulatedBackup {
     copiers: [Option<JoinHandle<anyhow::Error>>; 2],
     /// The copier that runs after the faults, until the operator stops it.
     last_copier: Option<Copier>,
+    /// Set in a third of the seeds. It has its own generator, so that the archive changes no other draw.
+    archive_random: Option<SmallRng>,
+    compaction: Option<JoinHandle<anyhow::Result<CompactionSummary>>>,
     queued_calls: mpsc::Receiver<QueuedCall>,
     running_calls: BTreeMap<OperationId, oneshot::Sender<CallResult>>,
     restorable_times: Vec<RangeInclusive<u64>>,
@@ -123,6 +129,11 @@ impl SimulatedBackup {
             let backup = Backup::open_or_create(direct_store, &metadata, creation).await?;
             anyhow::Ok((backup, Backup::open(BackupStore::from_object_store(store.clone(), "memory:")).await?))
         })?;
+        let mut archive_random = seed.is_multiple_of(3).then(|| SmallRng::seed_from_u64(seed.rotate_left(40)));
+        if let Some(random) = &mut archive_random {
+            // From now on, `prune` keeps the log files that the archive lacks.
+            runtime.block_on(backup.compact_files(create_compaction_options(0, 0, random), &|_, _| {}))?;
+        }
         store.has_faults.store(true, Relaxed);
         let options = CopierOptions {
             interval: Duration::from_millis(choose(&mut random, &[200, 1000])),
@@ -148,6 +159,8 @@ impl SimulatedBackup {
             parts,
             copiers,
             last_copier: None,
+            archive_random,
+            compaction: None,
             queued_calls,
             running_calls,
             restorable_times,
@@ -161,6 +174,22 @@ impl SimulatedBackup {
     fn kill_copiers(&mut self) {
         self.last_copier = None;
         self.copiers.iter_mut().filter_map(Option::take).for_each(|task| task.abort());
+    }
+
+    /// A compaction starts about every second, and is killed after about as long. The faults of the store can end it sooner.
+    fn start_or_kill_compaction(&mut self) {
+        let Some(random) = &mut self.archive_random else { return };
+        if random.random_ratio(1, 250) {
+            self.compaction.take().inspect(JoinHandle::abort);
+            let (store, unix_ms) = (self.store.create_view(random.random()), self.cluster.read_unix_ms());
+            let options = create_compaction_options(unix_ms - random.random_range(0..4000), unix_ms, random);
+            self.compaction = Some(self.runtime.spawn(async move {
+                Backup::open(BackupStore::from_object_store(Arc::new(store), "memory:"))
+                    .await?
+                    .compact_files(options, &|_, _| {})
+                    .await
+            }));
+        }
     }
 
     /// A copier runs for about 3 s, and is then absent for about 2 s.
@@ -209,6 +238,7 @@ impl Simulation {
                 return Err(violation!(Backup, "a copier has ended: {:?}", state.runtime.block_on(task)));
             }
             state.start_or_kill_copiers();
+            state.start_or_kill_compaction();
             if state.random.random_ratio(1, 500) {
                 let mut check = BackupCheck {
                     backup: &state.backup,
@@ -220,6 +250,9 @@ impl Simulation {
                     .runtime
                     .block_on(check.check_snapshots(&mut state.restorable_times, &mut state.random))
                     .map_err(convert_error)?;
+                if let Some(random) = &mut state.archive_random {
+                    state.runtime.block_on(check.check_archive(None, random)).map_err(convert_error)?;
+                }
             }
         }
         self.backup = Some(state);
@@ -317,6 +350,11 @@ impl Simulation {
             allows_lost_records: self.config.allows_lost_records,
             statistics: &mut self.statistics,
         };
+        if let Some(random) = &mut state.archive_random {
+            state.compaction.take().inspect(JoinHandle::abort);
+            let end_offsets = Vec::from_iter(offsets.iter().map(|offsets| offsets.end));
+            state.runtime.block_on(check.check_final_archive(&end_offsets, random)).map_err(convert_error)?;
+        }
         let restore = state.runtime.block_on(check.check_completeness(&offsets, &mut state.random));
         restore.map_err(convert_error)?.run_in_new_cluster(self)
     }

@@ -20,6 +20,11 @@ impl FaultyStore {
         Self { objects: Arc::default(), has_faults: true.into(), random_state: (seed << 32).into() }
     }
 
+    /// Returns a store with the same objects and its own faults.
+    pub fn create_view(&self, seed: u64) -> Self {
+        Self { objects: self.objects.clone(), ..Self::new(seed) }
+    }
+
     async fn delay_or_fail(&self) -> Result<()> {
         let random = xxh3_64(&self.random_state.fetch_add(1, Relaxed).to_le_bytes());
         let fault = self.has_faults.load(Relaxed).then_some(random % 50);

@@ -14,9 +14,14 @@ fn run_seeds(seeds: Range<u64>) {
         let summary = run_backup_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         summary.statistics.counts.into_iter().for_each(|(name, count)| totals.add_count(name, count));
     }
-    for name in
-        ["backup_restored_bases", "backup_pruned_files", "restored_groups", "restore_restarts", "restore_faults"]
-    {
+    for name in [
+        "backup_restored_bases",
+        "backup_pruned_files",
+        "restored_groups",
+        "restore_restarts",
+        "restore_faults",
+        "archive_reads",
+    ] {
         assert!(totals.get_count(name) > 0, "the seeds have no {name}");
     }
 }

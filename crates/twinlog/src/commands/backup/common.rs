@@ -1,7 +1,9 @@
 //! What the subcommands of `twinlog backup` share.
 
+use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use twinlog_backup::{Backup, BackupStore, StoreOptions};
+use twinlog_backup::{ArchivedLog, Backup, BackupStore, StoreOptions};
+use twinlog_client::Client;
 
 /// The settings of the store besides its URL and the AWS_ variables.
 #[derive(clap::Args)]
@@ -22,10 +24,26 @@ impl StoreArguments {
     }
 }
 
-/// Returns a callback that shows the progress of a check on a terminal.
-pub fn create_check_progress() -> impl Fn(u64, u64) + Sync {
-    let style =
-        ProgressStyle::with_template("checked {pos} of {len} files, {eta} left").expect("the template is valid");
+/// The archives that a command reads for trimmed records.
+#[derive(clap::Args)]
+pub struct ArchiveArguments {
+    /// Read trimmed records from the archive of this backup. After a restore, repeat it for each older backup
+    #[arg(long, value_name = "URL")]
+    backup: Vec<String>,
+    #[command(flatten)]
+    store: StoreArguments,
+}
+
+impl ArchiveArguments {
+    pub async fn open_log(&self, client: Client) -> anyhow::Result<ArchivedLog> {
+        Ok(ArchivedLog::new(client, try_join_all(self.backup.iter().map(|url| self.store.open_backup(url))).await?))
+    }
+}
+
+/// Returns a callback that shows on a terminal how many files are done, as in "checked 3 of 5 files".
+pub fn create_file_progress(verb: &str) -> impl Fn(u64, u64) + Sync + use<> {
+    let style = ProgressStyle::with_template(&format!("{verb} {{pos}} of {{len}} files, {{eta}} left"));
+    let style = style.expect("the template is valid");
     let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
     move |checked_count, file_count| {
         bar.set_length(file_count);

@@ -1,6 +1,7 @@
 //! `twinlog backup`.
 
-mod common;
+pub mod common;
+mod compact;
 mod monitor;
 mod prune;
 mod restore;
@@ -20,6 +21,7 @@ enum Command {
     Run(run::Arguments),
     Verify(verify::Arguments),
     Restore(restore::Arguments),
+    Compact(compact::Arguments),
     Prune(prune::Arguments),
 }
 
@@ -32,6 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Command::Run(arguments) => run::run(arguments).await,
             Command::Verify(arguments) => verify::run(arguments).await,
             Command::Restore(arguments) => restore::run(arguments).await,
+            Command::Compact(arguments) => compact::run(arguments).await,
             Command::Prune(arguments) => prune::run(arguments).await,
         }
     });

@@ -1,6 +1,6 @@
 //! `twinlog backup prune`.
 
-use super::common::{StoreArguments, create_check_progress};
+use super::common::{StoreArguments, create_file_progress};
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 use crate::time_arguments::parse_time_or_age;
@@ -14,17 +14,28 @@ pub struct Arguments {
     /// The earliest snapshot to keep: a time such as 2027-01-31T12:00:00Z, or an age such as 30d
     #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
     before: u64,
+    /// Also delete the files of the archive that have only records before this time or age
+    #[arg(long, value_name = "TIME", value_parser = parse_time_or_age)]
+    archive_before: Option<u64>,
     #[command(flatten)]
     store: StoreArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-pub async fn run(Arguments { from, before, store, output }: Arguments) -> anyhow::Result<()> {
-    let summary = store.open_backup(&from).await?.prune_files(before, &create_check_progress()).await?;
+pub async fn run(Arguments { from, before, archive_before, store, output }: Arguments) -> anyhow::Result<()> {
+    let backup = store.open_backup(&from).await?;
+    let mut summary = backup.prune_files(before, &create_file_progress("checked")).await?;
+    if let Some(time) = archive_before {
+        summary.deleted_file_count += backup.prune_archive(time).await?;
+    }
     if output.json {
-        print_json(&summary)
-    } else if summary.keeps_versions {
+        return print_json(&summary);
+    }
+    if summary.unarchived_file_count > 0 {
+        print_line(format_args!("kept {} files for `twinlog backup compact`", summary.unarchived_file_count))?;
+    }
+    if summary.keeps_versions {
         print_line(format_args!(
             "marked {} files as deleted, but the bucket has versioning: they stay stored and readable until a lifecycle \
              rule expires its noncurrent versions",

@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use twinlog_backup::{format_logical_time, format_time_ranges};
 
-use super::common::{StoreArguments, create_check_progress};
+use super::common::{StoreArguments, create_file_progress};
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
 
@@ -21,7 +21,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { from, store, output }: Arguments) -> anyhow::Result<()> {
     let backup = store.open_backup(&from).await?;
-    let summary = backup.verify_all_files(&create_check_progress()).await?;
+    let summary = backup.verify_all_files(&create_file_progress("checked")).await?;
     if output.json {
         return print_json(&summary);
     }
@@ -35,6 +35,10 @@ pub async fn run(Arguments { from, store, output }: Arguments) -> anyhow::Result
         ByteSize(summary.byte_count),
         format_time_ranges(&summary.restorable_times)
     ))?;
+    if summary.archive_file_count > 0 {
+        let (file_count, size) = (summary.archive_file_count, ByteSize(summary.archive_byte_count));
+        print_line(format_args!("its archive is intact: {file_count} files, {size}"))?;
+    }
     if let Some(time) = summary.idle_until_ms.map(format_logical_time) {
         print_line(format_args!("the cluster was idle from then to {time}, so those times restore the last snapshot"))?;
     }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail};
+use futures::TryStreamExt;
 use serde_json::json;
 use twinlog_client::limits::MAX_HISTORY_CHANGES;
 use twinlog_client::{Change, HistoryRequest, Hold, Record, ReplyHeader};
@@ -16,6 +17,7 @@ use super::transfer_format::{
 };
 use super::{CommonArguments, convert_to_bytes, parse_time_ms};
 use crate::arguments::UsageError;
+use crate::commands::backup::common::ArchiveArguments;
 use crate::output::{add_bytes_field, convert_stdout_error, escape_text, open_buffered_stdout};
 
 /// Print the changes of a key, newest first: offset, time, amount, resulting balance and details
@@ -36,6 +38,8 @@ pub struct Arguments {
     #[arg(long, visible_alias = "limit", value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
     #[command(flatten)]
+    archive: ArchiveArguments,
+    #[command(flatten)]
     common: CommonArguments,
 }
 
@@ -44,39 +48,38 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.to_time.is_some_and(|to_time| to_time <= from_time) {
         bail!(UsageError::new(format!("--to-time must be after {}", format_time(from_time))));
     }
-    let mut request = HistoryRequest {
+    let max_count = arguments.count.unwrap_or(u64::MAX);
+    let request = HistoryRequest {
         group: arguments.group,
         from_time,
         to_time: arguments.to_time.unwrap_or(0),
+        max_changes: max_count.min(MAX_HISTORY_CHANGES as u64) as u32,
         ..HistoryRequest::new(convert_to_bytes(&arguments.key))
     };
     arguments.common.run_with_client(async |client| {
+        let mut pages = arguments.archive.open_log(client).await?.read_history(request);
         let (mut stdout, mut change_count) = (open_buffered_stdout(), 0);
-        let max_count = arguments.count.unwrap_or(u64::MAX);
-        let last_page = loop {
-            request.max_changes = (max_count - change_count).min(MAX_HISTORY_CHANGES as u64) as u32;
-            let page = match client.get_history(request.clone()).await {
-                result if request.cursor.is_none() => result?,
-                result => result.context("the output is incomplete")?,
-            };
-            if is_json && request.cursor.is_none() {
-                write!(stdout, r#"{{"changes":["#).map_err(convert_stdout_error)?;
-            }
-            for change in &page.changes {
+        let mut last_page = pages.try_next().await?.context("the history has no page")?;
+        if is_json {
+            write!(stdout, r#"{{"changes":["#).map_err(convert_stdout_error)?;
+        }
+        loop {
+            for change in last_page.changes.iter().take((max_count - change_count) as usize) {
                 let record = change.record.as_ref().context("the node returned a change without a record")?;
                 let result = if is_json {
-                    write_json_change(&mut stdout, &page.header.unwrap_or_default(), change, record, change_count)
+                    write_json_change(&mut stdout, &last_page.header.unwrap_or_default(), change, record, change_count)
                 } else {
                     write_text_change(&mut stdout, change, record)
                 };
                 result.map_err(convert_stdout_error)?;
                 change_count += 1;
             }
-            request.cursor = page.next_cursor;
-            if change_count == max_count || request.cursor.is_none() {
-                break page;
+            if change_count == max_count {
+                break;
             }
-        };
+            let Some(page) = pages.try_next().await.context("the output is incomplete")? else { break };
+            last_page = page;
+        }
         if is_json {
             writeln!(stdout, r#"],"trimmed":{}}}"#, last_page.trimmed).map_err(convert_stdout_error)?;
         }

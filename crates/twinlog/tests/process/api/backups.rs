@@ -1,5 +1,7 @@
 //! `twinlog backup run`, `verify` and `prune` on a directory. The simulator covers random faults.
 
+mod archives;
+
 use std::fs;
 use std::path::PathBuf;
 use std::process::Stdio;

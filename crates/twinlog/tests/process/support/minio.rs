@@ -44,6 +44,25 @@ impl MinioServer {
         Self { address, _process: process, _directory: directory, _ports: ports }
     }
 
+    /// Creates a bucket in which no version of an object can be changed or deleted for a day.
+    pub async fn create_locked_bucket(&self, name: &str) {
+        let configuration = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>\
+                             <Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule></ObjectLockConfiguration>";
+        for (query, body) in [("", ""), ("?object-lock=", configuration)] {
+            let mut command = Command::new("curl");
+            command.args(["--silent", "--fail-with-body", "--noproxy", "*", "--request", "PUT", "--data", body]);
+            command.args(["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", &format!("{USERNAME}:{PASSWORD}")]);
+            command.args([
+                "-H",
+                "x-amz-bucket-object-lock-enabled: true",
+                "-H",
+                "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            ]);
+            let output = command.arg(format!("http://{}/{name}{query}", self.address)).output().await.unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+        }
+    }
+
     /// Returns the environment with which a program uses this server.
     pub fn get_environment(&self) -> Vec<(&'static str, String)> {
         let variables = [

@@ -9,8 +9,8 @@ use std::{env, fs};
 use prost::Message;
 use rustix::process::Signal;
 use twinlog_client::{
-    AppendReply, AppendRequest, Client, CommitCursorRequest, Credit, ErrorCode, ListCursorsRequest, NewHold, Payer,
-    Record, TrimRequest,
+    AppendReply, AppendRequest, Client, CommitCursorRequest, Credit, ErrorCode, GetRequest, ListCursorsRequest,
+    NewHold, Payer, Record, TrimRequest,
 };
 use twinlog_cluster::{AccessChange, AdminClient, ClusterEditor};
 use twinlog_net::Network;
@@ -298,6 +298,34 @@ async fn check_transfer_fixture(format_version: u32) {
     let client = restored_cluster.connect_client().await;
     verify_history(&fixture, &client, BACKUP_ROUND_COUNT).await;
     verify_balances(&client, BACKUP_ROUND_COUNT).await;
+    verify_archive(&restored_cluster, &client, get_path(&fixture, "backup").to_str().unwrap()).await;
+}
+
+/// Compacts the backup at `url`, from which `cluster` is restored, and reads it after a trim.
+async fn verify_archive(cluster: &TestCluster, client: &Client, url: &str) {
+    let output = crate::support::run_program(&["backup", "compact", "--from", url, "--before", "0s"]);
+    assert!(output.status.success(), "{output:?}");
+    let query = "history alice --group 0 --json";
+    let expected_output = cluster.run_successfully(query);
+    let records = read_retained_records(client, 0).await;
+    let before_offset = records.iter().filter(|record| record.key == "alice").nth(3).unwrap().offset;
+    for (name, holding) in CURSORS {
+        cluster.run_successfully(&format!("cursor delete {name}{}", if holding { " --holding" } else { "" }));
+    }
+    let generation = client
+        .get(GetRequest { group: Some(0), ..GetRequest::new(["alice"]) })
+        .await
+        .unwrap()
+        .header
+        .unwrap()
+        .generation;
+    client.trim(TrimRequest { before_offset, generation, ..Default::default() }).await.unwrap();
+    assert_ne!(cluster.run_successfully(query), expected_output);
+    let find_changes = |output: &str| serde_json::from_str::<serde_json::Value>(output).unwrap()["changes"].take();
+    let (changes, expected) =
+        (find_changes(&cluster.run_successfully(&format!("{query} --backup {url}"))), find_changes(&expected_output));
+    // The backup also has records that the fixture had trimmed, but not yet compacted.
+    assert!(changes.as_array().unwrap().starts_with(expected.as_array().unwrap()), "{changes}, expected {expected}");
 }
 
 /// A running copier of release 0.5.0 reads the last file of a chain before it adds one, which would have no extension.

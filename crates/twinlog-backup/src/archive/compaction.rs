@@ -1,0 +1,220 @@
+//! Reads the log files that the archive lacks, and passes their entries to the groups.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::{Context, Error, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::group_compactor::{DAY_MS, GroupCompactor};
+use super::index::GroupArchive;
+use super::{ArchiveDescriptor, DESCRIPTOR_NAME, FORMAT_VERSION};
+use crate::catalog::Backup;
+use crate::chain::{Chain, ChainState, CorruptFileError};
+use crate::documents::{repair_mirrored_document, write_mirrored_document};
+use crate::manifest::ChainKind;
+use crate::part::Part;
+use crate::verification::ProgressCallback;
+
+/// Bounds the commands whose files are being encoded or written. Each takes up to 3 times its size.
+const MAX_ENCODED_BYTES: usize = 384 << 20;
+/// What each commit counts at least, which bounds their number.
+const MIN_COMMIT_BYTES: usize = MAX_ENCODED_BYTES / 32;
+const CONCURRENT_READ_COUNT: usize = 3;
+pub(super) const CONCURRENT_INDEX_COUNT: usize = 32;
+
+/// The settings of [`Backup::compact_files`].
+#[derive(Clone, Debug)]
+pub struct CompactionOptions {
+    /// The archive gets the records below this logical time.
+    pub before_ms: u64,
+    /// The clock of this process.
+    pub unix_ms: u64,
+    pub part: Part,
+    /// Needs space for a day of the commands of a partition's groups within `part`, but at most `max_file_bytes` for each.
+    pub scratch_directory: PathBuf,
+    /// A group gets a further file after this size of commands.
+    pub max_file_bytes: usize,
+    /// Continues after a log file that is missing or corrupt.
+    pub allows_gaps: bool,
+}
+
+impl CompactionOptions {
+    /// Returns the options for the days that have ended at `unix_ms`.
+    pub fn new(unix_ms: u64) -> Self {
+        Self {
+            before_ms: unix_ms - unix_ms % DAY_MS,
+            unix_ms,
+            part: Part::WHOLE,
+            scratch_directory: std::env::temp_dir(),
+            max_file_bytes: MAX_ENCODED_BYTES / 2,
+            allows_gaps: false,
+        }
+    }
+}
+
+/// What a compaction has added to the archive.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct CompactionSummary {
+    pub file_count: u64,
+    pub byte_count: u64,
+    pub record_count: u64,
+    /// The groups and the offsets between two files that the log files lack.
+    pub gaps: Vec<(u32, Range<u64>)>,
+}
+
+/// What the groups of one compaction share.
+pub(super) struct CompactionContext {
+    pub options: CompactionOptions,
+    /// A group stops at an entry with such a logical time. A wrong clock can leave that time years ahead, which must not stop it.
+    pub stop_times: Range<u64>,
+    memory_permits: Arc<Semaphore>,
+    summary: Mutex<CompactionSummary>,
+}
+
+impl CompactionContext {
+    pub async fn reserve_memory(&self, command_bytes: usize) -> Result<OwnedSemaphorePermit> {
+        // A full file exceeds `max_file_bytes` by part of a command, and two must still fit.
+        let permit_count = command_bytes.clamp(MIN_COMMIT_BYTES, MAX_ENCODED_BYTES / 2);
+        Ok(self.memory_permits.clone().acquire_many_owned(permit_count as u32).await?)
+    }
+
+    fn lock_summary(&self) -> MutexGuard<'_, CompactionSummary> {
+        self.summary.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn record_file(&self, record_count: u64, byte_count: u64) {
+        let mut summary = self.lock_summary();
+        summary.file_count += 1;
+        summary.record_count += record_count;
+        summary.byte_count += byte_count;
+    }
+
+    pub fn record_gap(&self, group: u32, offsets: Range<u64>) {
+        self.lock_summary().gaps.push((group, offsets));
+    }
+}
+
+impl Backup {
+    /// Adds the records of the log files to the archive. It may be dropped at any time, and the next call continues.
+    pub async fn compact_files(
+        &self,
+        options: CompactionOptions,
+        progress: ProgressCallback<'_>,
+    ) -> Result<CompactionSummary> {
+        let (group_count, part_count) = (self.get_descriptor().group_count, options.part.get_count());
+        ensure!(
+            part_count <= group_count,
+            "--part has {part_count} parts, but the backup has only {group_count} groups"
+        );
+        if self.has_archive().await? {
+            repair_mirrored_document::<ArchiveDescriptor>(&self.store, DESCRIPTOR_NAME).await;
+        } else {
+            let descriptor = ArchiveDescriptor { format_version: FORMAT_VERSION };
+            write_mirrored_document(&self.store, DESCRIPTOR_NAME, &descriptor).await?;
+        }
+        let own_groups = options.part.select_range(group_count);
+        let context = Arc::new(CompactionContext {
+            stop_times: options.before_ms..options.unix_ms + DAY_MS,
+            options,
+            memory_permits: Arc::new(Semaphore::new(MAX_ENCODED_BYTES)),
+            summary: Mutex::default(),
+        });
+        for chain in (0..self.count_partitions()).map(|partition| self.get_chain(ChainKind::Log, partition)) {
+            let groups = chain.groups.start.max(own_groups.start)..chain.groups.end.min(own_groups.end);
+            if !groups.is_empty() {
+                self.compact_partition(&context, &chain, groups, progress).await?;
+            }
+        }
+        Ok(context.lock_summary().clone())
+    }
+
+    async fn compact_partition(
+        &self,
+        context: &Arc<CompactionContext>,
+        chain: &Chain,
+        groups: Range<u32>,
+        progress: ProgressCallback<'_>,
+    ) -> Result<()> {
+        let (latest_state, _) = chain.load_state(None).await?;
+        let load_group = |group| {
+            let series = latest_state.manifest.get_group(group).map_or(&[][..], |stored| &stored.series);
+            GroupCompactor::load_state(context.clone(), GroupArchive::new(self, group), series)
+        };
+        let mut compactors: Vec<_> =
+            stream::iter(groups.clone()).map(load_group).buffered(CONCURRENT_INDEX_COUNT).try_collect().await?;
+        let mut reader = LogReader { chain, groups, compactors: &mut compactors };
+        let mut result = reader.read_files(latest_state.get_file_number(), context.options.allows_gaps, progress).await;
+        if result.is_ok() {
+            for compactor in &mut compactors {
+                compactor.commit_progress().await?;
+            }
+        }
+        for compactor in &mut compactors {
+            result = result.and(compactor.wait_for_commit().await.map(drop));
+        }
+        result
+    }
+}
+
+struct LogReader<'a> {
+    chain: &'a Chain,
+    groups: Range<u32>,
+    compactors: &'a mut [GroupCompactor],
+}
+
+impl LogReader<'_> {
+    fn find_next_file(&self) -> Option<u64> {
+        self.compactors.iter().filter_map(GroupCompactor::get_next_file).min()
+    }
+
+    async fn read_files(&mut self, last_file: u64, allows_gaps: bool, progress: ProgressCallback<'_>) -> Result<()> {
+        let (chain, groups, next_file) = (self.chain, self.groups.clone(), self.find_next_file().unwrap_or(0));
+        // The `prune` of release 0.6 does not know the archive.
+        let first_file = next_file.max(chain.read_first_needed_file().await?);
+        let read_file = |number| {
+            let (chain, groups) = (chain.clone(), groups.clone());
+            // A task makes progress while the previous file is processed.
+            tokio::spawn(async move { (number, chain.read_group_items(number, groups).await) })
+        };
+        let mut reads = stream::iter(first_file..=last_file).map(read_file).buffered(CONCURRENT_READ_COUNT);
+        let (mut previous_state, mut previous_error) = (None::<ChainState>, None::<Error>);
+        while self.find_next_file().is_some()
+            && let Some((number, result)) = reads.next().await.transpose()?
+        {
+            progress(number - first_file, last_file + 1 - first_file);
+            // A copier that has found its last file corrupt has copied those entries again.
+            let skipped_file = result.as_ref().ok().and_then(|(file, _)| file.manifest.extension.skipped_file.as_ref());
+            let is_replaced = skipped_file.is_some_and(|skipped_file| skipped_file.number + 1 == number);
+            if let Some(error) = previous_error.take().filter(|_| !is_replaced) {
+                let is_damaged = error.is::<CorruptFileError>() || !chain.has_file(number - 1).await?;
+                match (is_damaged, allows_gaps) {
+                    (true, true) => tracing::warn!(problem = format!("{error:#}"), "the archive skips a log file"),
+                    (true, false) => {
+                        return Err(error.context("repair the file from a copy, or skip it with --allow-gaps"));
+                    }
+                    (false, _) => return Err(error),
+                }
+            }
+            let (file, mut items) = match result {
+                Ok(contents) => contents,
+                Err(error) => {
+                    (previous_state, previous_error) = (None, Some(error));
+                    continue;
+                }
+            };
+            previous_state.iter().try_for_each(|state| chain.check_predecessor(state, &file.manifest))?;
+            for (group, compactor) in groups.clone().zip(&mut *self.compactors) {
+                let result = compactor.add_log_file(&file.manifest, items.remove(&group).unwrap_or_default());
+                result
+                    .await
+                    .with_context(|| format!("cannot compact group {group} at {}", chain.get_file_url(number)))?;
+            }
+            previous_state = Some(file.into());
+        }
+        previous_error.map_or(Ok(()), Err)
+    }
+}
