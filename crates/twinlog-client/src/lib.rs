@@ -69,7 +69,7 @@ mod driver;
 
 pub use client::{
     AccountChanges, BalanceLimits, ChangeSource, Client, Consumer, CursorCommitter, GroupSnapshot, Ledger,
-    RecordFilter, Snapshot, Subscription, TrialBalance, open_statement,
+    RecordFilter, Snapshot, Subscription, TrialBalance, open_statement, require_balance, undo_change,
 };
 pub use config::ClientConfig;
 // Public only for the commands of the operator.

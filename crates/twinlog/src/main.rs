@@ -6,6 +6,7 @@ mod commands;
 mod cpu_affinity;
 mod huge_pages;
 mod output;
+mod store_arguments;
 mod thread_pinning;
 mod time_arguments;
 

@@ -9,7 +9,8 @@ use twinlog_client::Client;
 use twinlog_proto::v1::{Change, Error, ErrorCode, HistoryReply, HistoryRequest, ReplyHeader};
 
 use super::index::TimeRange;
-use super::reader::{ArchiveReader, LogStart};
+use super::log_start::LogStart;
+use super::reader::ArchiveReader;
 use super::search::TrimmedArchiveError;
 use crate::catalog::Backup;
 

@@ -12,14 +12,13 @@ use tempfile::SpooledTempFile;
 use tokio::task::JoinHandle;
 use twinlog_state_machine::{Command, list_changes};
 
-use super::compaction::CompactionContext;
+use super::context::{CompactionContext, DAY_MS};
 use super::file::FileBuilder;
 use super::index::{Bounds, Extent, ExtentSource, GroupArchive, GroupIndex, Position, Progress};
 use crate::chain::run_computation;
 use crate::item::{Item, Payload};
 use crate::manifest::{Manifest, Series};
 
-pub(super) const DAY_MS: u64 = 86_400_000;
 /// The entries of a group stay in memory up to this size.
 const MAX_SPOOLED_BYTES: usize = 256 << 10;
 const SCRATCH_BUFFER_BYTES: usize = 64 << 10;

@@ -5,12 +5,15 @@
 
 mod archived_log;
 mod compaction;
+mod context;
 mod file;
 mod group_compactor;
 mod index;
+mod log_start;
 mod maintenance;
 mod reader;
 mod search;
+mod statement;
 #[cfg(test)]
 mod tests;
 
@@ -18,9 +21,10 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use self::archived_log::ArchivedLog;
-pub use self::compaction::{CompactionOptions, CompactionSummary};
+pub use self::context::{CompactionOptions, CompactionSummary};
 pub use self::index::{RecordId, TimeRange};
-pub use self::reader::{ArchiveReader, LogStart};
+pub use self::log_start::LogStart;
+pub use self::reader::ArchiveReader;
 pub use self::search::TrimmedArchiveError;
 use crate::catalog::Backup;
 use crate::documents::read_mirrored_document;

@@ -7,11 +7,11 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use twinlog_client::{Client, ErrorCode, ReadRequest};
 use twinlog_proto::v1::Change;
 
 use super::file::BlockRun;
-use super::index::{RecordId, TimeRange};
+use super::index::{Extent, GroupArchive, TimeRange};
+use super::log_start::LogStart;
 use super::search::{FileRange, FileSearch};
 use crate::catalog::Backup;
 
@@ -19,44 +19,6 @@ use crate::catalog::Backup;
 const MAX_CONCURRENT_FILE_COUNT: usize = 32;
 /// For a key that fills many blocks of a file.
 const CONCURRENT_RUN_COUNT: usize = 4;
-/// Retention can overtake the read of a group's first record.
-const MAX_START_READ_COUNT: usize = 10;
-
-/// Where the retained log of a group starts. The archive answers for the offsets below.
-#[derive(Clone, Debug)]
-pub struct LogStart {
-    pub cluster_id: u64,
-    pub generation: u64,
-    pub offset: u64,
-    /// The record at `offset`, unless the group is trimmed to its end.
-    pub first_record: Option<RecordId>,
-}
-
-impl LogStart {
-    /// Asks the leader of `group`.
-    pub async fn fetch_from_cluster(client: &Client, group: u32) -> Result<Self> {
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
-            let offset = client.get_offset_range(group).await?.start;
-            let reply = match client
-                .read(ReadRequest { group, from_offset: offset, max_records: 1, ..Default::default() })
-                .await
-            {
-                Err(error) if error.code() == ErrorCode::OffsetOutOfRange && attempt_count < MAX_START_READ_COUNT => {
-                    continue;
-                }
-                result => result?,
-            };
-            return Ok(Self {
-                cluster_id: client.get_metadata().cluster_id,
-                generation: reply.header.unwrap_or_default().generation,
-                offset,
-                first_record: reply.records.first().filter(|record| record.offset == offset).map(RecordId::from),
-            });
-        }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Order {
@@ -69,7 +31,7 @@ enum Order {
 #[derive(Clone)]
 pub struct ArchiveReader {
     /// From new to old.
-    pub(super) backups: Arc<[Backup]>,
+    backups: Arc<[Backup]>,
     pub(super) group: u32,
     pub(super) log_start: LogStart,
 }
@@ -85,9 +47,34 @@ impl ArchiveReader {
         Ok(Self { backups, group, log_start })
     }
 
+    fn start_search(&self, times: &TimeRange) -> FileSearch {
+        FileSearch::new(self.backups.clone(), self.group, self.log_start.clone(), times.clone())
+    }
+
+    /// Also answers for the retained records that the first archive has, if that is known to be of the cluster's log.
+    pub(super) async fn extend_to_last_record(mut self) -> Result<Self> {
+        let Some(backup) = self.backups.first() else { return Ok(self) };
+        let index = GroupArchive::new(backup, self.group).load_index().await?;
+        let is_retained = |extent: &&Extent| extent.bounds.max.offset >= self.log_start.offset;
+        // The cluster can have the records of a gap.
+        let has_gap = index
+            .extents
+            .iter()
+            .filter(is_retained)
+            .any(|extent| extent.first_record.is_some() && extent.bounds.min.offset > self.log_start.offset);
+        if let Some(offset) = index.get_end_offset().filter(|offset| *offset > self.log_start.offset)
+            && self.log_start.is_log_of(backup, &index)
+            && !has_gap
+            && index.start_offset <= self.log_start.offset
+        {
+            self.log_start = LogStart { offset, first_record: None, ..self.log_start };
+        }
+        Ok(self)
+    }
+
     /// Returns the changes of `key` within `times`, newest first, in pages that can be empty. It reads only as far as it is polled.
     pub fn read_newest_first(&self, key: Bytes, times: TimeRange) -> BoxStream<'static, Result<Vec<Change>>> {
-        let search = Ok(FileSearch::new(self.clone(), times.clone()));
+        let search = Ok(self.start_search(&times));
         let batches = stream::try_unfold((search, 1), async |(search, max_count): (Result<FileSearch>, usize)| {
             let (mut search, mut files) = (search?, Vec::new());
             // The caller may need only the files before an error.
@@ -114,7 +101,7 @@ impl ArchiveReader {
         key: Bytes,
         times: TimeRange,
     ) -> Result<BoxStream<'static, Result<Vec<Change>>>> {
-        let (mut search, mut files) = (FileSearch::new(self.clone(), times.clone()), Vec::new());
+        let (mut search, mut files) = (self.start_search(&times), Vec::new());
         while let Some(file) = search.find_next_file().await? {
             files.push(file);
         }

@@ -4,12 +4,13 @@
 //! it changes to the next backup, which can be that of the cluster from which this one was restored.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail};
 
 use super::index::{Extent, ExtentSource, FileReference, GroupArchive, GroupIndex, RecordId, TimeRange};
-use super::reader::{ArchiveReader, LogStart};
-use crate::catalog::format_logical_time;
+use super::log_start::LogStart;
+use crate::catalog::{Backup, format_logical_time};
 
 /// No archive has any record of a group below `offset`, as if the group was trimmed before its first backup.
 #[derive(Debug, thiserror::Error)]
@@ -60,9 +61,11 @@ impl Source {
 }
 
 pub(super) struct FileSearch {
-    reader: ArchiveReader,
+    backups: Arc<[Backup]>,
+    group: u32,
+    log_start: LogStart,
     times: TimeRange,
-    /// Of the next backup in `reader`.
+    /// Of the next backup in `backups`.
     backup_index: usize,
     source: Option<Source>,
     /// The search has passed all records from this offset on.
@@ -75,9 +78,20 @@ pub(super) struct FileSearch {
 }
 
 impl FileSearch {
-    pub fn new(reader: ArchiveReader, times: TimeRange) -> Self {
-        let LogStart { offset: end_offset, first_record: end_record, .. } = reader.log_start.clone();
-        Self { reader, times, backup_index: 0, source: None, end_offset, end_record, end_time: u64::MAX, problem: None }
+    pub fn new(backups: Arc<[Backup]>, group: u32, log_start: LogStart, times: TimeRange) -> Self {
+        let LogStart { offset: end_offset, first_record: end_record, .. } = log_start.clone();
+        Self {
+            backups,
+            group,
+            log_start,
+            times,
+            backup_index: 0,
+            source: None,
+            end_offset,
+            end_record,
+            end_time: u64::MAX,
+            problem: None,
+        }
     }
 
     /// Returns the next older file, or `None` after the last one.
@@ -135,15 +149,15 @@ impl FileSearch {
     }
 
     async fn open_next_source(&mut self) -> Result<()> {
-        let Some(backup) = self.reader.backups.get(self.backup_index).cloned() else {
+        let Some(backup) = self.backups.get(self.backup_index).cloned() else {
             bail!(self.problem.take().unwrap_or_else(|| anyhow!("no backup is named")));
         };
         self.backup_index += 1;
-        let (LogStart { cluster_id, generation, .. }, group) = (&self.reader.log_start, self.reader.group);
-        let (archive, is_same_cluster) =
-            (GroupArchive::new(&backup, group), backup.get_descriptor().cluster_id == *cluster_id);
+        let (log_start, group) = (&self.log_start, self.group);
+        let archive = GroupArchive::new(&backup, group);
         let index = archive.load_index().await?;
-        let is_same_log = is_same_cluster && index.progress.generation == *generation;
+        let is_same_log = log_start.is_log_of(&backup, &index);
+        let is_same_cluster = backup.get_descriptor().cluster_id == log_start.cluster_id;
         if index.extents.is_empty() || is_same_log || has_record(&archive, &index, self.end_record.as_ref()).await? {
             let GroupIndex { extents, start_offset, .. } = index;
             self.source = Some(Source { archive, extents, start_offset, passed_record: None });

@@ -10,7 +10,7 @@ use twinlog_core::StoredVersion;
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_state_machine::{Command, CommandEncoder, CommandHeader, RecordRef};
 
-use super::group_compactor::DAY_MS;
+use super::context::DAY_MS;
 use super::*;
 use crate::chain::{Chain, ChainState};
 use crate::manifest::Series;

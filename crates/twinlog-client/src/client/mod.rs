@@ -21,6 +21,7 @@ use twinlog_proto::limits::MAX_MESSAGE_BYTES;
 pub use self::balances::BalanceLimits;
 pub use self::consumer::{Consumer, CursorCommitter};
 pub use self::ledgers::Ledger;
+pub use self::past::{require_balance, undo_change};
 pub use self::snapshot::{GroupSnapshot, RecordFilter, Snapshot, TrialBalance};
 pub use self::statement::{AccountChanges, ChangeSource, open_statement};
 pub use self::subscription::Subscription;

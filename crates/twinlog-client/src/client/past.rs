@@ -24,7 +24,7 @@ pub(super) fn describe_time(time_ms: u64) -> String {
 }
 
 /// Returns the balance that the `add` in `record` has changed, which is `None` for an absent key.
-pub(super) fn undo_change(record: &Record) -> Result<Option<i64>, Error> {
+pub fn undo_change(record: &Record) -> Result<Option<i64>, Error> {
     let balance = record.parse_balance().zip(record.delta).and_then(|(balance, delta)| balance.checked_sub(delta));
     let balance = balance.ok_or_else(|| {
         let message = format!("the record at offset {} has a delta, but no balance before it", record.offset);
@@ -196,7 +196,7 @@ impl GroupLog {
 }
 
 /// Returns the balance that `record` leaves, which is `None` after a deletion.
-pub(super) fn require_balance(record: &Record) -> Result<Option<i64>, Error> {
+pub fn require_balance(record: &Record) -> Result<Option<i64>, Error> {
     if record.tombstone {
         return Ok(None);
     }

@@ -10,8 +10,8 @@ use twinlog_proto::limits::{DEFAULT_READ_BYTES, MAX_HISTORY_CHANGES};
 
 use super::past::{GroupLog, TimeBoundary, create_trimmed_error, require_balance, undo_change};
 use crate::{
-    Change, Client, ClusterMetadata, Error, ErrorCode, GetRequest, HistoryRequest, Hold, Request, StatementLine,
-    StatementLineKind, StatementReply, StatementRequest,
+    Change, Client, ClusterMetadata, Error, ErrorCode, GetRequest, HistoryRequest, Hold, ReadRequest, Request,
+    StatementLine, StatementLineKind, StatementReply, StatementRequest,
 };
 
 /// `History` is newest first. A statement keeps this much of its oldest pages, and reads the others a second time.
@@ -175,6 +175,13 @@ impl GroupLog {
         Ok(pages)
     }
 
+    fn load_pages(self, key: Bytes, pages: Vec<HistoryPage>) -> BoxStream<'static, Result<Vec<Change>, Error>> {
+        stream::iter(pages)
+            .map(move |page| self.clone().load_page(key.clone(), page))
+            .buffered(CONCURRENT_PAGE_COUNT)
+            .boxed()
+    }
+
     async fn load_page(self, key: Bytes, page: HistoryPage) -> Result<Vec<Change>, Error> {
         match page {
             HistoryPage::Kept(changes) => Ok(changes),
@@ -196,20 +203,7 @@ impl ChangeSource for Client {
         times: Range<u64>,
     ) -> BoxFuture<'a, Result<AccountChanges, Error>> {
         async move {
-            self.require_version_7("a statement").await?;
-            let client = self.get_page_client();
-            let (log, end_offset) = if times.end == u64::MAX {
-                if times.start > 0 {
-                    GroupLog::seal_before(client.clone(), group, times.start).await?;
-                }
-                let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new([key.clone()]) }).await?;
-                (
-                    GroupLog { client, group, generation: reply.header.unwrap_or_default().generation },
-                    Some(reply.end_offset),
-                )
-            } else {
-                (GroupLog::seal_before(client, group, times.end).await?, None)
-            };
+            let (log, end_offset) = self.open_time_range(group, key, &times).await?;
             let start_offset = log.require_boundary(times.start).await?;
             let end_offset = match end_offset {
                 Some(end_offset) => end_offset,
@@ -228,15 +222,58 @@ impl ChangeSource for Client {
                     log.read_status().await.map(|_| balance)?
                 }
             };
-            let key = key.clone();
-            let pages = stream::iter(pages).map(move |page| log.clone().load_page(key.clone(), page));
-            Ok(AccountChanges { opening_balance, pages: pages.buffered(CONCURRENT_PAGE_COUNT).boxed() })
+            Ok(AccountChanges { opening_balance, pages: log.load_pages(key.clone(), pages) })
         }
         .boxed()
     }
 }
 
 impl Client {
+    /// Makes the changes in `times` final. Also returns the end of the log if they last until the present.
+    async fn open_time_range(
+        &self,
+        group: u32,
+        key: &Bytes,
+        times: &Range<u64>,
+    ) -> Result<(GroupLog, Option<u64>), Error> {
+        self.require_version_7("a statement").await?;
+        let client = self.get_page_client();
+        Ok(if times.end == u64::MAX {
+            if times.start > 0 {
+                GroupLog::seal_before(client.clone(), group, times.start).await?;
+            }
+            let reply = client.get(GetRequest { group: Some(group), ..GetRequest::new([key.clone()]) }).await?;
+            (
+                GroupLog { client, group, generation: reply.header.unwrap_or_default().generation },
+                Some(reply.end_offset),
+            )
+        } else {
+            (GroupLog::seal_before(client, group, times.end).await?, None)
+        })
+    }
+
+    /// Like [`ChangeSource::read_changes`], for a caller that has the records below `min_offset` from elsewhere. Returns the
+    /// generation, and the pages of the later changes.
+    pub async fn read_changes_from_offset(
+        &self,
+        group: u32,
+        key: &Bytes,
+        times: Range<u64>,
+        min_offset: u64,
+    ) -> Result<(u64, BoxStream<'static, Result<Vec<Change>, Error>>), Error> {
+        let (log, end_offset) = self.open_time_range(group, key, &times).await?;
+        let find_offset = async |time| match log.find_boundary(time).await? {
+            TimeBoundary::Offset(offset) => Ok::<_, Error>(offset.max(min_offset)),
+            TimeBoundary::Trimmed { .. } => Ok(min_offset),
+        };
+        let start_offset = find_offset(times.start).await?;
+        let end_offset = if let Some(end_offset) = end_offset { end_offset } else { find_offset(times.end).await? };
+        // This fails if a trimmed boundary can be above `min_offset`.
+        log.client.read(ReadRequest { max_records: 1, ..log.create_read(start_offset) }).await?;
+        let pages = log.list_pages(key, start_offset..end_offset, MAX_KEPT_PAGE_BYTES).await?;
+        Ok((log.generation, log.load_pages(key.clone(), pages)))
+    }
+
     /// Returns the statement of an account. Its balances are those that [`Client::read_balances`] has for the same
     /// times. The client's timeout applies to each of its calls.
     ///

@@ -110,7 +110,7 @@ pub(crate) struct SimulatedBackup {
     copiers: [Option<JoinHandle<anyhow::Error>>; 2],
     /// The copier that runs after the faults, until the operator stops it.
     last_copier: Option<Copier>,
-    /// Set in a third of the seeds. It has its own generator, so that the archive changes no other draw.
+    /// Set in a third of the seeds, but not in the scripted tests, which have seed 0.
     archive_random: Option<SmallRng>,
     compaction: Option<JoinHandle<anyhow::Result<CompactionSummary>>>,
     queued_calls: mpsc::Receiver<QueuedCall>,
@@ -129,7 +129,7 @@ impl SimulatedBackup {
             let backup = Backup::open_or_create(direct_store, &metadata, creation).await?;
             anyhow::Ok((backup, Backup::open(BackupStore::from_object_store(store.clone(), "memory:")).await?))
         })?;
-        let mut archive_random = seed.is_multiple_of(3).then(|| SmallRng::seed_from_u64(seed.rotate_left(40)));
+        let mut archive_random = (seed % 3 == 2).then(|| SmallRng::seed_from_u64(seed.rotate_left(40)));
         if let Some(random) = &mut archive_random {
             // From now on, `prune` keeps the log files that the archive lacks.
             runtime.block_on(backup.compact_files(create_compaction_options(0, 0, random), &|_, _| {}))?;

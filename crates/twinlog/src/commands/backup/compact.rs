@@ -8,9 +8,10 @@ use bytesize::ByteSize;
 use twinlog_backup::{CompactionOptions, Part};
 use twinlog_net::{LogOptions, initialize_logging};
 
-use super::common::{StoreArguments, create_file_progress};
+use super::common::create_file_progress;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
+use crate::store_arguments::StoreArguments;
 use crate::time_arguments::parse_time_or_age;
 
 /// Add the records of a backup to its archive, which `history` and `statement` read with --backup. Needs no cluster

@@ -1,6 +1,6 @@
 //! `twinlog backup`.
 
-pub mod common;
+mod common;
 mod compact;
 mod monitor;
 mod prune;

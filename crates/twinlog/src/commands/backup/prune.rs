@@ -1,8 +1,9 @@
 //! `twinlog backup prune`.
 
-use super::common::{StoreArguments, create_file_progress};
+use super::common::create_file_progress;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
+use crate::store_arguments::StoreArguments;
 use crate::time_arguments::parse_time_or_age;
 
 /// Delete the files that only snapshots before a time need, permanently unless the bucket has versioning. Needs no cluster

@@ -16,10 +16,10 @@ use twinlog_client::Client;
 use twinlog_cluster::AdminClient;
 use twinlog_proto::v1::{NodeDescriptor, RestoreReply, RestoreRequest};
 
-use super::common::StoreArguments;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::commands::data::repair::{RepairOptions, repair_channels};
 use crate::output::{print_json, print_line};
+use crate::store_arguments::StoreArguments;
 use crate::time_arguments::parse_snapshot_time_ms;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);

@@ -12,11 +12,11 @@ use twinlog_backup::{
 };
 use twinlog_net::{LogOptions, Network, TlsOptions, initialize_logging, listen_for_server_signals};
 
-use super::common::StoreArguments;
 use super::monitor::Monitor;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::commands::witness::listen_for_monitoring;
 use crate::output::{print_json, print_line};
+use crate::store_arguments::StoreArguments;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const FILE_CHECK_INTERVAL: Duration = Duration::from_hours(1);

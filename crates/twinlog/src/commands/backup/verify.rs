@@ -3,9 +3,10 @@
 use bytesize::ByteSize;
 use twinlog_backup::{format_logical_time, format_time_ranges};
 
-use super::common::{StoreArguments, create_file_progress};
+use super::common::create_file_progress;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
+use crate::store_arguments::StoreArguments;
 
 /// Read a whole backup, and fail if a file is missing or altered, or no snapshot is complete. Needs no cluster
 #[derive(clap::Args)]

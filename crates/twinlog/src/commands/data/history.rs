@@ -17,8 +17,8 @@ use super::transfer_format::{
 };
 use super::{CommonArguments, convert_to_bytes, parse_time_ms};
 use crate::arguments::UsageError;
-use crate::commands::backup::common::ArchiveArguments;
 use crate::output::{add_bytes_field, convert_stdout_error, escape_text, open_buffered_stdout};
+use crate::store_arguments::ArchiveArguments;
 
 /// Print the changes of a key, newest first: offset, time, amount, resulting balance and details
 #[derive(clap::Args)]

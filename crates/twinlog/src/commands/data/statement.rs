@@ -5,12 +5,13 @@ use std::ffi::OsString;
 use anyhow::{Context, bail};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use twinlog_client::{Error, StatementLine, StatementReply, StatementRequest};
+use twinlog_client::{Error, StatementLine, StatementReply, StatementRequest, open_statement};
 
 use super::record_format::print_warning;
 use super::table::{Cell, TableArguments, TableWriter, create_number_cell};
 use super::{CommonArguments, convert_to_bytes};
 use crate::arguments::UsageError;
+use crate::store_arguments::ArchiveArguments;
 use crate::time_arguments::TimeZoneArguments;
 
 const COLUMNS: [&str; 10] =
@@ -38,6 +39,8 @@ pub struct Arguments {
     #[command(flatten)]
     table: TableArguments,
     #[command(flatten)]
+    archive: ArchiveArguments,
+    #[command(flatten)]
     common: CommonArguments,
 }
 
@@ -53,7 +56,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (group, key) = (arguments.group, convert_to_bytes(&arguments.key));
     let request = StatementRequest { group, key, from_time, to_time: to_time.unwrap_or(0) };
     arguments.common.run_with_client(async |client| {
-        arguments.print_statement(&request, client.open_statement(request.clone()).await?).await
+        let (metadata, log) = (client.get_metadata(), arguments.archive.open_log(client).await?);
+        arguments.print_statement(&request, open_statement(&log, &metadata, request.clone()).await?).await
     })
 }
 

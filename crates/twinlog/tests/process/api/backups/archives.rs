@@ -15,6 +15,7 @@ use crate::support::{MinioServer, PROGRAM};
 
 const RUN_ONCE: &str = "backup run --to backup --once --timeout 2m";
 const COMPACT: &str = "backup compact --from backup --before 0s";
+const STATEMENT: &str = "statement alice --group 0 --timeout 2m";
 const HISTORY: &str = "history alice --group 0 --timeout 2m";
 
 /// Gives alice in group 0 every kind of change, and returns a Unix time between them and all later ones.
@@ -34,6 +35,11 @@ async fn add_changes(client: &Client, round: u32) -> u128 {
     }
     let records = [NewRecord::add_to_balance("alice", 5, None).with_header("memo", "tip"), NewRecord::put("bob", "1")];
     client.append(create_append(records)).await.unwrap();
+    wait_for_later_time().await
+}
+
+/// Returns a Unix time after all earlier records, and before all later ones.
+async fn wait_for_later_time() -> u128 {
     tokio::time::sleep(Duration::from_millis(20)).await;
     let time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
     tokio::time::sleep(Duration::from_millis(20)).await;
@@ -63,7 +69,7 @@ fn list_queries([first_time, second_time]: [u128; 2]) -> Vec<String> {
         format!(" --from-time {first_time}"),
         format!(" --from-time {first_time} --to-time {}", first_time + 1),
     ];
-    let commands = [format!("{HISTORY} --json"), format!("{HISTORY} --count 7")];
+    let commands = [format!("{STATEMENT} --csv"), format!("{HISTORY} --json"), format!("{HISTORY} --count 7")];
     commands.iter().flat_map(|command| ranges.iter().map(move |range| format!("{command}{range}"))).collect()
 }
 
@@ -111,7 +117,9 @@ async fn trim_changes_no_result_and_a_query_reads_a_thousandth_of_the_archive() 
         }
         process.kill().and_then(|()| process.wait()).unwrap();
     }
-    ["1/2", "2/2"].map(|part| shell.get_text(&format!("{COMPACT} --part {part}")));
+    for part in ["1/2", "2/2"] {
+        shell.get_text(&format!("{COMPACT} --part {part}"));
+    }
     let summary = shell.get_json("backup verify --from backup");
     assert_eq!((&summary["archive_file_count"], list_files(&archive_path).len()), (&32.into(), 32));
     add_changes(&client, 2).await;
@@ -140,7 +148,9 @@ async fn trim_changes_no_result_and_a_query_reads_a_thousandth_of_the_archive() 
     let block_bytes = contents.len() * 9 / 10;
     for damaged_contents in [[&vec![0; block_bytes][..], &contents[block_bytes..]].concat(), contents[..100].to_vec()] {
         fs::write(path, damaged_contents).unwrap();
-        [&query, "backup verify --from backup"].map(|command| shell.assert_fails(command, name));
+        for command in [&query, "backup verify --from backup"] {
+            shell.assert_fails(command, name);
+        }
     }
     fs::remove_file(path).unwrap();
     queries.iter().filter(|query| !query.contains("--count")).take(4).for_each(|query| {
@@ -183,6 +193,36 @@ async fn prune_keeps_the_log_files_that_the_archive_lacks() {
     assert!(prune(&time)["deleted_file_count"].as_u64().unwrap() > 2);
     assert!(!shell.directory.path().join("backup/log/0000/000000000002.parquet").exists());
     assert_eq!(shell.get_text(&format!("{HISTORY} --backup backup")), expected_lines);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_without_changes_has_its_balance_although_the_archive_starts_later() {
+    let shell = Shell::new(start_without_failover(2, 2, &[]).await);
+    let client = shell.cluster.connect_client().await;
+    let archive_records = || [RUN_ONCE, COMPACT].map(|command| shell.get_text(command));
+    add_changes(&client, 0).await;
+    archive_records();
+    client.append(create_put("carol", 1)).await.unwrap();
+    let (from_time, to_time) = (wait_for_later_time().await, wait_for_later_time().await);
+    client.append(create_put("carol", 2)).await.unwrap();
+    let query = format!("{STATEMENT} --from-time {from_time} --to-time {to_time} --backup backup");
+    let expected_output = shell.get_text(&query);
+    // The account is dormant, then has a later change, and then its earlier ones are gone.
+    for step in 0..3 {
+        match step {
+            1 => drop(add_changes(&client, 1).await),
+            2 => drop(
+                shell.get_text(&format!("backup prune --from backup --before {to_time} --archive-before {from_time}")),
+            ),
+            _ => {}
+        }
+        let end_offset = get_end_offset(&client).await;
+        archive_records();
+        trim_group(&shell, end_offset).await;
+        assert_eq!(shell.get_text(&query), expected_output, "step {step}");
+    }
+    shell.assert_fails(&format!("{STATEMENT} --backup backup"), "its archive starts at offset");
+    assert_eq!(shell.get_json(&format!("{HISTORY} --backup backup"))["trimmed"], true);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -242,10 +282,17 @@ async fn restored_cluster_continues_the_archive_of_the_lost_one() {
     add_changes(&client, 3).await;
     expected_lines.insert_str(0, &shell.get_text(&format!("{HISTORY} --count 5")));
     let end_offset = get_end_offset(&client).await;
-    [RUN_ONCE, COMPACT].map(|command| shell.get_text(&command.replace(" backup ", " new ")));
+    for command in [RUN_ONCE, COMPACT] {
+        shell.get_text(&command.replace(" backup ", " new "));
+    }
     trim_group(&shell, end_offset - 1).await;
     shell.assert_fails(&format!("{HISTORY} --backup backup"), "is of another cluster");
     assert_eq!(shell.get_text(&format!("{HISTORY} --backup new --backup backup")), expected_lines);
+    let statement = shell.get_text(&format!("{STATEMENT} --csv --backup new --backup backup"));
+    assert!(
+        statement.contains("hold-0") && statement.contains("hold-3") && !statement.contains("hold-2"),
+        "{statement}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -265,12 +312,14 @@ async fn archive_works_in_a_bucket_with_object_lock() {
     let (client, mut times) = (shell.cluster.connect_client().await, [0; 2]);
     for (round, time) in (0..).zip(&mut times) {
         *time = add_changes(&client, round).await;
-        [RUN_ONCE, COMPACT].map(get_text);
+        get_text(RUN_ONCE);
+        get_text(COMPACT);
     }
     let queries = list_queries(times);
     let expected_outputs = Vec::from_iter(queries.iter().map(|query| get_text(query)));
     let end_offset = get_end_offset(&client).await;
-    [RUN_ONCE, COMPACT].map(get_text);
+    get_text(RUN_ONCE);
+    get_text(COMPACT);
     trim_group(&shell, end_offset).await;
     for (query, expected_output) in queries.iter().zip(&expected_outputs) {
         assert_eq!(get_text(&format!("{query} --backup backup")), *expected_output, "{query}");
