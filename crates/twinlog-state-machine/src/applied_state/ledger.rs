@@ -17,7 +17,7 @@ use crate::{ChannelPosition, ClockReading, CommandHeader, CreditRef, Record, Rec
 const MAX_REJECTED_RANGE_COUNT: usize = 64;
 
 /// A search compares this many of the last credits, before it bisects the outbox.
-const LINEAR_SEARCH_CREDIT_COUNT: usize = 16;
+const LINEAR_SEARCH_CREDIT_COUNT: usize = 8;
 
 /// A debited credit that its destination has not been logged to have on two copies.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +91,8 @@ struct RejectedRange {
 pub struct LedgerState {
     /// In ascending order of sequence.
     outbox: VecDeque<OutboxCredit>,
+    /// The sequence of each credit of `outbox`. A search in the credits themselves would miss the CPU's cache at each step.
+    outbox_sequences: VecDeque<u64>,
     outbox_bytes: usize,
     timer_queues: Vec<TimerQueue>,
     /// The default while there is no timer.
@@ -109,6 +111,7 @@ impl LedgerState {
     pub(super) const fn new() -> Self {
         Self {
             outbox: VecDeque::new(),
+            outbox_sequences: VecDeque::new(),
             outbox_bytes: 0,
             timer_queues: Vec::new(),
             hold_clock: HoldClock { time_ms: 0, timestamp_ms: 0, step_offset: 0 },
@@ -135,26 +138,27 @@ impl LedgerState {
     }
 
     fn count_credits_before(&self, sequence: u64) -> usize {
-        // Nearly every search is for one of the last credits, and each step of a binary search misses the CPU's cache.
-        match self.outbox.iter().rev().take(LINEAR_SEARCH_CREDIT_COUNT).position(|credit| credit.sequence < sequence) {
-            Some(later_count) => self.outbox.len() - later_count,
-            None => self.outbox.partition_point(|credit| credit.sequence < sequence),
+        // Nearly every search is for one of the last credits.
+        let sequences = &self.outbox_sequences;
+        match sequences.iter().rev().take(LINEAR_SEARCH_CREDIT_COUNT).position(|other| *other < sequence) {
+            Some(later_count) => sequences.len() - later_count,
+            None => sequences.partition_point(|other| *other < sequence),
         }
     }
 
     /// Starts to load what the search for one of the newest credits reads.
     #[inline]
     pub fn prefetch_last_credits(&self) {
-        self.outbox.iter().rev().take(3).for_each(prefetch_value);
+        self.outbox_sequences.back().into_iter().for_each(prefetch_value);
+        self.outbox.iter().rev().take(2).for_each(prefetch_value);
     }
 
-    /// Starts to load the last credit and the slot of the next one into the CPU's cache.
+    /// Starts to load the last sequence and the slot of the next credit into the CPU's cache.
     #[inline]
     pub fn prefetch_outbox_end(&self) {
-        if let Some(last_credit) = self.outbox.back() {
-            prefetch_value(last_credit);
-            let next_slots = std::ptr::from_ref(last_credit);
-            [1, 2].into_iter().for_each(|distance| prefetch_address(next_slots.wrapping_add(distance)));
+        if let Some((last_credit, last_sequence)) = self.outbox.back().zip(self.outbox_sequences.back()) {
+            prefetch_value(last_sequence);
+            prefetch_address(std::ptr::from_ref(last_credit).wrapping_add(1));
         }
     }
 
@@ -311,6 +315,7 @@ impl LedgerState {
 
     fn add_credit(&mut self, credit: OutboxCredit) {
         self.outbox_bytes += credit.get_memory_bytes();
+        self.outbox_sequences.push_back(credit.sequence);
         self.outbox.push_back(credit);
     }
 
@@ -323,8 +328,11 @@ impl LedgerState {
             self.outbox_bytes -= if is_settled { credit.get_memory_bytes() } else { 0 };
             !is_settled
         });
+        self.outbox_sequences.clear();
+        self.outbox_sequences.extend(self.outbox.iter().map(|credit| credit.sequence));
         if self.outbox.capacity() > 4 * self.outbox.len().max(32) {
             self.outbox.shrink_to(2 * self.outbox.len());
+            self.outbox_sequences.shrink_to(2 * self.outbox.len());
         }
     }
 
