@@ -10,6 +10,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use twinlog_client::{self as api, CallResult, Client, ClientConfig, Network, TlsOptions};
 
+use crate::closes::{convert_balances, convert_statement, convert_time};
 use crate::completion_queue::{Completion, CompletionQueue, Recipient};
 use crate::cursors::{Position, convert_positions};
 use crate::ledgers::{Ledger, RequestOutcome};
@@ -120,6 +121,30 @@ impl Connection {
 
     fn read_snapshot(&self, prefix: ByteString) -> PyResult<Operation> {
         self.create_read(|client: Client| async move { client.read_snapshot(prefix.0).await }, convert_snapshot)
+    }
+
+    fn read_balances(
+        &self,
+        time: Bound<'_, PyAny>,
+        prefixes: Vec<ByteString>,
+        totals_depth: u32,
+        only_totals: bool,
+    ) -> PyResult<Operation> {
+        let prefixes = prefixes.into_iter().map(|prefix| prefix.0).collect();
+        let request = api::BalancesRequest { time: convert_time("time", &time)?, prefixes, totals_depth, only_totals };
+        self.create_read(|client: Client| async move { client.read_balances(request).await }, convert_balances)
+    }
+
+    fn read_statement(
+        &self,
+        key: ByteString,
+        group: Option<u32>,
+        from_time: Bound<'_, PyAny>,
+        to_time: Bound<'_, PyAny>,
+    ) -> PyResult<Operation> {
+        let (from_time, to_time) = (convert_time("from_time", &from_time)?, convert_time("to_time", &to_time)?);
+        let request = api::StatementRequest { group, key: key.0, from_time, to_time };
+        self.create_read(|client: Client| async move { client.read_statement(request).await }, convert_statement)
     }
 
     /// After an error the stream repeats the failed read, because its end would look like the end of the log.

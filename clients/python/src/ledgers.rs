@@ -21,7 +21,7 @@ pub fn parse_state(name: &str) -> PyResult<AccountState> {
     state.ok_or_else(|| PyValueError::new_err(format!("state is {name:?}, expected OPEN, NO_DEBITS, FROZEN or CLOSED")))
 }
 
-fn convert_optional_bytes(bytes: &[u8]) -> Option<&[u8]> {
+pub fn convert_optional_bytes(bytes: &[u8]) -> Option<&[u8]> {
     Some(bytes).filter(|bytes| !bytes.is_empty())
 }
 

@@ -1,5 +1,6 @@
 //! The extension module of the Python package. It wraps the Rust client, so routing and retries exist once.
 
+mod closes;
 mod completion_queue;
 mod connection;
 mod cursors;
@@ -20,6 +21,7 @@ mod values;
 mod native {
     #[pymodule_export]
     use crate::{
+        closes::{AccountBalance, Balances, Statement, StatementLine},
         completion_queue::CompletionQueue,
         connection::Connection,
         cursors::{CommitCursorReply, Cursor, ListCursorsReply},

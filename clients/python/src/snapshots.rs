@@ -28,11 +28,15 @@ define_reply_class!(TrialBalance {
     total: i128,
 });
 
+impl From<api::TrialBalance> for TrialBalance {
+    fn from(sums: api::TrialBalance) -> Self {
+        let api::TrialBalance { account_count, balance_sum, held_sum, rejected_sum, in_transit_sum } = sums;
+        Self { account_count, balance_sum, held_sum, rejected_sum, in_transit_sum, total: sums.compute_total() }
+    }
+}
+
 pub fn convert_snapshot(python: Python<'_>, snapshot: api::Snapshot) -> PyResult<Py<PyAny>> {
-    let sums = snapshot.compute_trial_balance();
-    let api::TrialBalance { account_count, balance_sum, held_sum, rejected_sum, in_transit_sum } = sums;
-    let total = sums.compute_total();
-    let trial_balance = TrialBalance { account_count, balance_sum, held_sum, rejected_sum, in_transit_sum, total };
+    let trial_balance = TrialBalance::from(snapshot.compute_trial_balance());
     let groups = PyList::empty(python);
     for group in snapshot.groups {
         groups.append(GroupSnapshot {

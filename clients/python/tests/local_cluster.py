@@ -5,7 +5,9 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
+from datetime import UTC, datetime
 from pathlib import Path
 
 from twinlog_client._options import ConnectOptions
@@ -19,6 +21,14 @@ OPTIONS: ConnectOptions = {"timeout": 60}
 def run_local_command(*arguments: str) -> None:
     command = [os.environ["TWINLOG"], "local", arguments[0], "--dir", str(DIRECTORY), *arguments[1:]]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def mark_time() -> datetime:
+    """Returns a time that every earlier reply precedes, and no later call, also by the leaders' estimates."""
+    time.sleep(0.1)
+    now = datetime.now(UTC)
+    time.sleep(0.1)
+    return now
 
 
 def start_cluster() -> None:

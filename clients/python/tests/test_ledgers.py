@@ -2,8 +2,9 @@
 
 import pickle
 import unittest
+from datetime import datetime
 
-from local_cluster import ENDPOINTS, OPTIONS, start_cluster
+from local_cluster import ENDPOINTS, OPTIONS, mark_time, start_cluster
 from twinlog_client import AsyncClient, Client, Credit, NewRecord, Transfer, TwinlogError
 
 
@@ -50,6 +51,38 @@ class LedgerTest(unittest.IsolatedAsyncioTestCase):
         outcomes = [client.get_outcome(group, key) for key in ("capture", "x")]
         results = [(outcome.first_offset, outcome.decline) for outcome in outcomes if outcome]
         self.assertEqual(results, [(reply.first_offset, None), (None, "ACCOUNT_BLOCKED")])
+
+    async def test_close_and_statement_agree(self) -> None:
+        client = await self.enterAsyncContext(await AsyncClient.connect(ENDPOINTS, **OPTIONS))
+        await client.declare_ledger("chf/")
+        for key in "chf/people/alice", "chf/shop":
+            await client.append([NewRecord.open_account(key, minimum=-100)])
+        await client.transfer(Transfer.from_account("chf/people/alice").with_hold("c", 50, 3600), idempotency_key="c")
+        midnight = mark_time()
+        capture = Transfer.from_hold("c", [Credit.to_account("chf/shop", 57, headers=[("item", "tea")])], top_up=True)
+        await client.transfer(capture, group=client.find_group("chf/people/alice"), idempotency_key="tip")
+
+        close = pickle.loads(pickle.dumps(await client.read_balances(midnight, "chf/", totals_depth=1)))
+        accounts = {account.key: (account.balance, account.held, account.in_transit) for account in close.accounts}
+        self.assertEqual(accounts, {b"chf/people/alice": (-50, 50, 0), b"chf/shop": (0, 0, 0)})
+        totals = {prefix: (sums.account_count, sums.total) for prefix, sums in close.totals.items()}
+        self.assertEqual(totals, {b"chf/": (2, 0), b"chf/people/": (1, 0)})
+        self.assertEqual(self.client.read_balances(int(midnight.timestamp() * 1000), only_totals=True).accounts, [])
+        statement = pickle.loads(pickle.dumps(await client.read_statement("chf/people/alice", from_time=midnight)))
+        [line] = statement.lines
+        self.assertEqual((statement.opening_balance, statement.closing_balance), (-50, -57))
+        self.assertEqual((line.kind, line.amount, line.held_change, line.balance), ("CAPTURE", -57, -50, -57))
+        details = (line.reference, line.counterparties, line.hold_id, line.headers)
+        self.assertEqual(details, (b"tip", [b"chf/shop"], b"c", [("item", b"tea")]))
+        self.assertEqual(self.client.read_statement("chf/people/alice", to_time=midnight).closing_balance, -50)
+
+    def test_time_without_a_zone_or_in_seconds_is_rejected(self) -> None:
+        time: datetime | int
+        for time in datetime.fromisoformat("2020-01-01"), 1_700_000_000, -1:
+            with self.assertRaisesRegex(ValueError, "expected a datetime with a time zone"):
+                self.client.read_balances(time)
+        with self.assertRaisesRegex(TwinlogError, "in the future"):
+            self.client.read_balances(datetime.fromisoformat("9000-01-01T00:00Z"), "chf/")
 
     def test_unknown_state_is_named(self) -> None:
         with self.assertRaisesRegex(ValueError, 'state is "frozen"'):

@@ -3,15 +3,16 @@
 import pickle
 import re
 import unittest
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 import twinlog_client
-from local_cluster import ENDPOINTS, OPTIONS, start_cluster
+from local_cluster import ENDPOINTS, OPTIONS, mark_time, start_cluster
 from twinlog_client import Client, Credit, NewRecord, Transfer, TwinlogError
 
 PAGE_PATH = Path(__file__).parents[3] / "docs/payment-service.md"
-MANUAL: dict[str, Any] = dict(vars(twinlog_client))
+MANUAL: dict[str, Any] = dict(vars(twinlog_client), datetime=datetime)
 
 
 def setUpModule() -> None:
@@ -39,7 +40,7 @@ class PaymentServiceTest(unittest.TestCase):
         self.client.transfer(transfer, group=group, idempotency_key=f"{account}/{delta}")
 
     def read_balances(self, merchant: str) -> dict[int, int]:
-        return dict(MANUAL["read_merchant_balances"](self.client).get(merchant.encode(), {}))
+        return dict(MANUAL["read_merchant_balances"](self.client, mark_time()).get(merchant.encode(), {}))
 
     def settle_merchant(self, day: str, merchant: str, balance_by_group: dict[int, int]) -> int:
         return int(MANUAL["settle_merchant"](self.client, day, merchant.encode(), balance_by_group))
@@ -50,7 +51,8 @@ class PaymentServiceTest(unittest.TestCase):
         for _ in range(2):
             MANUAL["deposit_money"](self.client, "deposit", "eur/bob", 7)
             MANUAL["pay_merchant"](self.client, "paid", payer, merchant, 10, b"receipt")
-            MANUAL["authorize_payment"](self.client, "captured", payer, 50)
+            MANUAL["authorize_payment"](self.client, "captured", payer, 20)
+            MANUAL["raise_authorization"](self.client, "captured", payer, 50)
             MANUAL["capture_payment"](self.client, "captured", payer, merchant, 30, 2)
             MANUAL["authorize_payment"](self.client, "voided", payer, 60)
             MANUAL["void_payment"](self.client, "voided", payer)

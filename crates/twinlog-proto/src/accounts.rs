@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::v1::{AccountChange, AccountState, ErrorCode, NewRecord, Payment, RequestOutcome, call::Request};
+use crate::v1::{
+    AccountChange, AccountState, ErrorCode, NewRecord, Payment, RequestOutcome, StatementLineKind, call::Request,
+};
 
 impl AccountState {
     pub const ALL: [Self; 4] = [Self::Open, Self::NoDebits, Self::Frozen, Self::Closed];
@@ -19,6 +21,13 @@ impl AccountState {
 
     pub fn from_short_name(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|state| state.get_short_name() == name)
+    }
+}
+
+impl StatementLineKind {
+    /// Returns the name without its prefix, such as `CAPTURE`.
+    pub fn get_short_name(self) -> &'static str {
+        self.as_str_name().trim_start_matches("STATEMENT_LINE_KIND_")
     }
 }
 

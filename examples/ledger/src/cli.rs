@@ -45,6 +45,9 @@ enum Command {
         /// The seconds after which the amount returns to the payer
         #[arg(long, default_value_t = 7 * 24 * 60 * 60)]
         timeout_s: u64,
+        /// Change the amount of an open authorization
+        #[arg(long)]
+        raise: bool,
     },
     /// Pay a merchant from an authorization, less a fee of 1%, and release the rest
     Capture {
@@ -66,20 +69,23 @@ enum Command {
         #[arg(long, allow_negative_numbers = true)]
         amount: i64,
     },
-    /// Move a merchant's money out of the ledger
+    /// Move what a merchant had at the day's close out of the ledger, and print that amount
     Settle {
-        /// The idempotency key, unique among the settlements of the merchant
-        #[arg(long)]
-        id: String,
         /// The merchant's account
         #[arg(long)]
         merchant: String,
-        /// The amount in minor units
-        #[arg(long, allow_negative_numbers = true)]
-        amount: i64,
+        /// The time of the close in Unix milliseconds
+        #[arg(long)]
+        at: u64,
     },
+    /// Print what an account has paid and received
+    Statement { account: String },
     /// Check that all balances, holds and credits in transit sum to 0, while payments go on
-    Audit,
+    Audit {
+        /// A past time in Unix milliseconds [default: the present, which needs the role operator]
+        #[arg(long)]
+        at: Option<u64>,
+    },
 }
 
 impl CommandLine {
@@ -97,16 +103,31 @@ impl CommandLine {
             }
             Command::Freeze { account } => ledger.freeze_account(&account).await.map(|()| TransferResult::Completed)?,
             Command::Transfer(transfer) => ledger.execute_transfer(&transfer).await?,
-            Command::Authorize { order, amount, timeout_s } => {
+            Command::Authorize { order, amount, timeout_s, raise: true } => {
+                ledger.raise_authorization(&order, amount, Duration::from_secs(timeout_s)).await?
+            }
+            Command::Authorize { order, amount, timeout_s, raise: false } => {
                 ledger.authorize_payment(&order, amount, Duration::from_secs(timeout_s)).await?
             }
             Command::Capture { order, capture } => ledger.capture_payment(&order, &capture).await?,
             Command::Void(order) => ledger.void_payment(&order).await?,
             Command::Refund { order, id, amount } => ledger.refund_payment(&order, &id, amount).await?,
-            Command::Settle { id, merchant, amount } => ledger.settle_merchant(&id, &merchant, amount).await?,
+            Command::Settle { merchant, at } => match ledger.settle_merchant(&merchant, at).await? {
+                (TransferResult::Completed, amount) => return Ok(format!("completed: pay out {amount}")),
+                (result, _) => result,
+            },
+            Command::Statement { account } => {
+                let statement = ledger.read_statement(&account, 0, 0).await?;
+                let payments = statement.lines.iter().filter(|line| line.amount != 0);
+                let lines = payments.map(|line| format!("{:+} {}\n", line.amount, line.reference.escape_ascii()));
+                return Ok(format!("{}balance {}", String::from_iter(lines), statement.closing_balance));
+            }
             Command::Balance { account } => return Ok(ledger.get_balance(&account).await?.to_string()),
-            Command::Audit => {
-                let trial_balance = ledger.read_snapshot().await?.compute_trial_balance();
+            Command::Audit { at } => {
+                let trial_balance = match at {
+                    Some(time) => ledger.read_trial_balance(time).await?,
+                    None => ledger.read_snapshot().await?.compute_trial_balance(),
+                };
                 ensure!(trial_balance.compute_total() == 0, "{trial_balance}, expected 0");
                 return Ok(trial_balance.to_string());
             }

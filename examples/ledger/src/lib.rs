@@ -8,7 +8,10 @@ mod payments;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use twinlog_client::{AccountState, AppendRequest, Client, Credit, ErrorCode, GetRequest, NewRecord, Payer, Snapshot};
+use twinlog_client::{
+    AccountState, AppendRequest, BalancesRequest, Client, Credit, ErrorCode, GetRequest, NewRecord, Payer, Snapshot,
+    StatementReply, StatementRequest, TrialBalance,
+};
 
 pub use cli::CommandLine;
 pub use payments::{Capture, Order};
@@ -136,12 +139,31 @@ impl Ledger {
         self.execute_step(join_names("transfer/", &[&transfer.from, &transfer.id])?, request).await
     }
 
-    /// Moves `amount` out of the ledger. Once this has completed, pay it to the merchant's bank under the same `id`.
-    pub async fn settle_merchant(&self, id: &str, merchant: &str, amount: i64) -> anyhow::Result<TransferResult> {
+    /// Moves what `merchant` had at `close_ms` out of the ledger, and returns that amount. Then pay it to the merchant's
+    /// bank. A past balance never changes, so a repeat needs no stored amount.
+    pub async fn settle_merchant(&self, merchant: &str, close_ms: u64) -> anyhow::Result<(TransferResult, i64)> {
+        let amount = self.read_statement(merchant, close_ms.saturating_sub(1), close_ms).await?.closing_balance;
+        if amount == 0 {
+            return Ok((TransferResult::Completed, 0));
+        }
         let credit = Credit::new(format_account_key(EXTERNAL_ACCOUNT)?, check_amount(amount)?);
         let request = AppendRequest::new_transfer(Payer::new(format_account_key(merchant)?), [credit]);
         // Another system acts on this debit, so no lost disk may undo it.
-        self.execute_step(join_names("settle/", &[merchant, id])?, AppendRequest { min_copies: 2, ..request }).await
+        let idempotency_key = join_names("settle/", &[merchant, &close_ms.to_string()])?;
+        Ok((self.execute_step(idempotency_key, AppendRequest { min_copies: 2, ..request }).await?, amount))
+    }
+
+    /// Returns the changes of `account` from `from_time` to before `to_time`, for which 0 is the present.
+    pub async fn read_statement(&self, account: &str, from_time: u64, to_time: u64) -> anyhow::Result<StatementReply> {
+        let request = StatementRequest { group: None, key: format_account_key(account)?.into(), from_time, to_time };
+        Ok(self.client.read_statement(request).await?)
+    }
+
+    /// Returns the trial balance just before `time`, in Unix milliseconds.
+    pub async fn read_trial_balance(&self, time: u64) -> anyhow::Result<TrialBalance> {
+        let request =
+            BalancesRequest { time, prefixes: vec![ACCOUNT_PREFIX.into()], only_totals: true, totals_depth: 0 };
+        Ok(TrialBalance::try_from(&self.client.read_balances(request).await?.totals[0])?)
     }
 
     /// Returns all accounts, holds and credits in transit at one time, while payments go on.

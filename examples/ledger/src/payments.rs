@@ -53,6 +53,18 @@ impl Ledger {
         self.execute_step(order.format_key("authorize/")?, request).await
     }
 
+    /// Changes the reserved amount to `amount`, as a hotel does for a longer stay. It then returns after `timeout`.
+    pub async fn raise_authorization(
+        &self,
+        order: &Order,
+        amount: i64,
+        timeout: Duration,
+    ) -> anyhow::Result<TransferResult> {
+        let hold = NewHold::new(order.format_key("")?, check_amount(amount)?, timeout);
+        let request = AppendRequest::new_void(self.find_account_group(&order.payer)?, hold.id.clone());
+        self.execute_step(order.format_key(&format!("raise/{amount}/"))?, request.with_top_up().with_hold(hold)).await
+    }
+
     /// Pays the merchant and the fee from the authorization, and returns the rest to the payer.
     pub async fn capture_payment(&self, order: &Order, capture: &Capture) -> anyhow::Result<TransferResult> {
         let (group, amount) = (self.find_account_group(&order.payer)?, check_amount(capture.amount)?);

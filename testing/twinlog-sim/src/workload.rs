@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rand::{Rng, seq::IndexedRandom};
 use twinlog_consensus::Generation;
+use twinlog_proto::format::ClusterVersion;
 use twinlog_proto::v1::{
     AppendRequest, Condition, GetRequest, HistoryCursor, HistoryRequest, NewRecord, ReadRequest, ScanCursor,
     ScanRequest, TrimRequest, call::Request,
@@ -19,7 +20,7 @@ pub(crate) fn draw_request(
 ) -> Request {
     let (start_offset, end_offset) = (history.start_offset, history.get_end_offset());
     if config.history_share > 0.0 && random.random_bool(config.history_share) {
-        return draw_timed_request(random, group, generation, history);
+        return draw_timed_request(random, group, generation, history, config.format_version);
     }
     if config.scan_share > 0.0 && random.random_bool(config.scan_share) {
         return Request::Scan(ScanRequest { group, ..draw_scan(random, generation, history) });
@@ -61,12 +62,27 @@ pub(crate) fn draw_request(
 }
 
 /// Draws any page of a history, or a read from a time.
-fn draw_timed_request(random: &mut impl Rng, group: u32, generation: u64, history: &History) -> Request {
+fn draw_timed_request(
+    random: &mut impl Rng,
+    group: u32,
+    generation: u64,
+    history: &History,
+    version: ClusterVersion,
+) -> Request {
     let [first, second, keyed] = [(); 3].map(|()| history.records.choose(random).cloned().unwrap_or_default());
     let [first_ms, second_ms] = [&first, &second].map(|record| record.timestamp + random.random_range(0..2));
     if random.random_ratio(1, 4) {
-        return ReadRequest { group, from_time: first_ms, max_records: 20, no_forward: true, ..Default::default() }
-            .into();
+        let by_logical_time = version >= ClusterVersion::V7 && second.offset % 2 == 1;
+        let from_time = first_ms + if by_logical_time { first.logical_time - first.timestamp } else { 0 };
+        return ReadRequest {
+            group,
+            from_time,
+            by_logical_time,
+            max_records: 20,
+            no_forward: true,
+            ..Default::default()
+        }
+        .into();
     }
     let (start_offset, end_offset) = (first.offset.min(second.offset), first.offset.max(second.offset) + 1);
     Request::History(HistoryRequest {

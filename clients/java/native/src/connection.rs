@@ -5,11 +5,12 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use twinlog_client::{
-    CallResult, Client, ClientConfig, ClusterMetadata, Consumer, Error, ErrorCode, Network, Outcome, Subscription,
-    TlsOptions,
+    BalancesRequest, CallResult, Client, ClientConfig, ClusterMetadata, Consumer, Error, ErrorCode, Network, Outcome,
+    StatementReply, StatementRequest, Subscription, TlsOptions,
 };
 
 use crate::completions::{CompletionReceiver, CompletionSender, create_channel};
@@ -170,6 +171,20 @@ impl CommandExecutor {
                     read_snapshot(self.client.with_timeout(timeout), key_prefix, id, sender),
                 );
             }
+            Kind::ReadBalances(request) => {
+                self.spawn_read(
+                    id,
+                    &self.cancellation,
+                    read_balances(self.client.with_timeout(timeout), request, id, sender),
+                );
+            }
+            Kind::ReadStatement(request) => {
+                self.spawn_read(
+                    id,
+                    &self.cancellation,
+                    read_statement(self.client.with_timeout(timeout), request, id, sender),
+                );
+            }
             Kind::CommitPositions(request) => {
                 let commit = self.client.with_timeout(timeout).commit_positions(&request.cursor, request.positions);
                 let commit = async { commit.await.map(|()| Completion::default()) };
@@ -253,6 +268,36 @@ impl CommandExecutor {
             sender.send_completion(id, result.unwrap_or_else(Completion::from));
         });
     }
+}
+
+/// Sends each page as a partial completion.
+async fn read_balances(
+    client: Client,
+    request: BalancesRequest,
+    id: u64,
+    sender: CompletionSender,
+) -> Result<Completion, Error> {
+    let mut pages = client.open_balances(request).await?;
+    while let Some(page) = pages.try_next().await? {
+        sender.send_completion(id, Completion { is_partial: true, balances: Some(page), ..Completion::default() });
+    }
+    Ok(Completion::default())
+}
+
+/// Sends only the lines as partial completions, because a merge would not replace a closing balance by 0.
+async fn read_statement(
+    client: Client,
+    request: StatementRequest,
+    id: u64,
+    sender: CompletionSender,
+) -> Result<Completion, Error> {
+    let (mut pages, mut statement) = (client.open_statement(request).await?, None);
+    while let Some(mut page) = pages.try_next().await? {
+        let part = StatementReply { lines: std::mem::take(&mut page.lines), ..StatementReply::default() };
+        sender.send_completion(id, Completion { is_partial: true, statement: Some(part), ..Completion::default() });
+        statement = Some(page);
+    }
+    Ok(Completion { statement, ..Completion::default() })
 }
 
 /// Sends each group as a partial completion, because a whole snapshot can exceed the size of a Java array.

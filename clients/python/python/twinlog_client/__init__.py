@@ -5,7 +5,9 @@ from ._client import Client
 from ._error import TwinlogError
 from ._native import (
     Account,
+    AccountBalance,
     AppendReply,
+    Balances,
     Change,
     CommitCursorReply,
     Condition,
@@ -26,6 +28,8 @@ from ._native import (
     ScanReply,
     SlowStages,
     Snapshot,
+    Statement,
+    StatementLine,
     Transfer,
     TrialBalance,
     TrimReply,
@@ -33,8 +37,10 @@ from ._native import (
 
 __all__ = [
     "Account",
+    "AccountBalance",
     "AppendReply",
     "AsyncClient",
+    "Balances",
     "Change",
     "Client",
     "CommitCursorReply",
@@ -56,6 +62,8 @@ __all__ = [
     "ScanReply",
     "SlowStages",
     "Snapshot",
+    "Statement",
+    "StatementLine",
     "Transfer",
     "TrialBalance",
     "TrimReply",

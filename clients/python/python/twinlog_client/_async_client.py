@@ -8,12 +8,14 @@ import sys
 import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from datetime import datetime
 from typing import Self, TypeVar, Unpack
 
 from ._client import BaseClient
 from ._error import TwinlogError
 from ._native import (
     AppendReply,
+    Balances,
     CommitCursorReply,
     CompletionQueue,
     Connection,
@@ -31,6 +33,7 @@ from ._native import (
     RequestOutcome,
     ScanReply,
     Snapshot,
+    Statement,
     Transfer,
     TrimReply,
 )
@@ -184,6 +187,18 @@ class AsyncClient(BaseClient):
     async def read_snapshot(self, *, prefix: str | bytes = "") -> Snapshot:
         """See `Client.read_snapshot`."""
         return await _run_operation(self._get_connection().read_snapshot(prefix))
+
+    async def read_balances(
+        self, time: datetime | int, *prefixes: str | bytes, totals_depth: int = 0, only_totals: bool = False
+    ) -> Balances:
+        """See `Client.read_balances`."""
+        return await _run_operation(self._get_connection().read_balances(time, prefixes, totals_depth, only_totals))
+
+    async def read_statement(
+        self, key: str | bytes, *, group: int | None = None, from_time: datetime | int = 0, to_time: datetime | int = 0
+    ) -> Statement:
+        """See `Client.read_statement`."""
+        return await _run_operation(self._get_connection().read_statement(key, group, from_time, to_time))
 
     async def _execute_request(self, request: "Request[Reply]") -> Reply:
         loop = asyncio.get_running_loop()

@@ -1,9 +1,11 @@
 from collections.abc import Iterable, Iterator, Sequence
+from datetime import datetime
 from typing import Self, TypeVar, Unpack
 
 from ._greenlets import is_monkey_patched, wait_in_greenlet
 from ._native import (
     AppendReply,
+    Balances,
     CommitCursorReply,
     Connection,
     GetReply,
@@ -20,6 +22,7 @@ from ._native import (
     RequestOutcome,
     ScanReply,
     Snapshot,
+    Statement,
     Transfer,
     TrimReply,
 )
@@ -161,6 +164,18 @@ class Client(BaseClient):
     def read_snapshot(self, *, prefix: str | bytes = "") -> Snapshot:
         """Returns all keys with `prefix` at one logical time. With TLS, this needs the role `operator`."""
         return _run_operation(self._get_connection().read_snapshot(prefix))
+
+    def read_balances(
+        self, time: datetime | int, *prefixes: str | bytes, totals_depth: int = 0, only_totals: bool = False
+    ) -> Balances:
+        """Returns the accounts and their trial balances just before `time`. No `prefixes` selects every ledger."""
+        return _run_operation(self._get_connection().read_balances(time, prefixes, totals_depth, only_totals))
+
+    def read_statement(
+        self, key: str | bytes, *, group: int | None = None, from_time: datetime | int = 0, to_time: datetime | int = 0
+    ) -> Statement:
+        """Returns the changes of an account from `from_time` to before `to_time`, for which 0 is the present."""
+        return _run_operation(self._get_connection().read_statement(key, group, from_time, to_time))
 
     def _execute_request(self, request: "Request[Reply]") -> Reply:
         connection = self._get_connection()

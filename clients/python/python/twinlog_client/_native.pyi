@@ -1,5 +1,6 @@
 import asyncio
 from collections.abc import Callable, Sequence
+from datetime import datetime
 from typing import Final, Generic, Literal, TypeAlias, TypeVar, Unpack, final
 
 from ._error import TwinlogError
@@ -339,6 +340,49 @@ class TrialBalance:
     total: Final[int]
 
 @final
+class AccountBalance:
+    """The money of one key in one group at a past time. No field includes another."""
+
+    group: Final[int]
+    key: Final[bytes]
+    balance: Final[int | None]
+    """None if the key was absent, or had another kind of value."""
+    held: Final[int]
+    rejected: Final[int]
+    in_transit: Final[int]
+
+@final
+class Balances:
+    """The accounts at a past time in the order of groups and keys, and the trial balance of each prefix."""
+
+    accounts: Final[list[AccountBalance]]
+    totals: Final[dict[bytes, TrialBalance]]
+
+@final
+class StatementLine:
+    """One change. Its `balance` is that of the previous line, plus `amount`, minus `held_change`."""
+
+    offset: Final[int]
+    time: Final[int]
+    kind: Final[Literal["CREDIT", "DEBIT", "HOLD", "CAPTURE", "VOID", "EXPIRY", "REVERSAL", "OTHER"]]
+    amount: Final[int]
+    held_change: Final[int]
+    balance: Final[int]
+    reference: Final[bytes | None]
+    counterparties: Final[list[bytes]]
+    hold_id: Final[bytes | None]
+    headers: Final[list[tuple[str, bytes]]]
+
+@final
+class Statement:
+    """The changes of an account between two balances, oldest first."""
+
+    group: Final[int]
+    opening_balance: Final[int]
+    lines: Final[list[StatementLine]]
+    closing_balance: Final[int]
+
+@final
 class GroupSnapshot:
     """One group's part of a snapshot. A subscription from `end_offset` continues it."""
 
@@ -427,3 +471,9 @@ class Connection:
     def list_holds(self, group: int, id_prefix: str | bytes) -> Operation[list[Hold]]: ...
     def list_pending_credits(self, group: int) -> Operation[list[Record]]: ...
     def read_snapshot(self, prefix: str | bytes) -> Operation[Snapshot]: ...
+    def read_balances(
+        self, time: datetime | int, prefixes: Sequence[str | bytes], totals_depth: int, only_totals: bool
+    ) -> Operation[Balances]: ...
+    def read_statement(
+        self, key: str | bytes, group: int | None, from_time: datetime | int, to_time: datetime | int
+    ) -> Operation[Statement]: ...

@@ -20,6 +20,7 @@ pub enum Command {
     // Data commands.
     Append(data::append::Arguments),
     Transfer(data::transfer::Arguments),
+    TransferFile(data::transfer_file::Arguments),
     Hold(data::hold::Arguments),
     Credits(data::credits::Arguments),
     Ledger(data::ledger::Arguments),
@@ -62,6 +63,7 @@ impl Command {
             // Data commands.
             Self::Append(arguments) => data::append::run(arguments),
             Self::Transfer(arguments) => data::transfer::run(arguments),
+            Self::TransferFile(arguments) => data::transfer_file::run(arguments),
             Self::Hold(arguments) => data::hold::run(arguments),
             Self::Credits(arguments) => data::credits::run(arguments),
             Self::Ledger(arguments) => data::ledger::run(arguments),

@@ -1,13 +1,21 @@
 //! Checks the pages of histories.
 
-use twinlog_proto::v1::{HistoryReply, HistoryRequest};
+use twinlog_proto::v1::{HistoryReply, HistoryRequest, ReadRequest};
 
 use super::History;
 use crate::{Violation, violation::require};
 
 /// Returns the offset of the first record whose timestamp is at least `timestamp_ms`, or the end of the log.
-pub(super) fn find_offset_at_time(history: &History, timestamp_ms: u64) -> u64 {
+fn find_offset_at_time(history: &History, timestamp_ms: u64) -> u64 {
     history.records.partition_point(|record| record.timestamp < timestamp_ms) as u64
+}
+
+/// Returns the offset that the `from_time` of `request` selects.
+pub(super) fn find_start_offset(history: &History, request: &ReadRequest) -> u64 {
+    if request.by_logical_time {
+        return history.records.partition_point(|record| record.logical_time < request.from_time) as u64;
+    }
+    find_offset_at_time(history, request.from_time)
 }
 
 /// `min_end_offset` is the end of the committed log when the call arrived.

@@ -10,7 +10,7 @@ use twinlog_proto::v1::{
 use twinlog_state_machine::ProducerId;
 
 use super::idempotency::KeyBounds;
-use super::key_history::{check_key_history, find_offset_at_time};
+use super::key_history::{check_key_history, find_start_offset};
 use super::scan::{check_scan, is_cursor_out_of_range};
 use super::transfer_model::SystemKey;
 use super::{Checker, EntryId, GroupModel, History, Operation, OperationId, history::Refusal};
@@ -188,7 +188,7 @@ fn check_success(
             );
             let mut from_offset = request.from_offset;
             if request.from_time != 0 {
-                from_offset = from_offset.max(find_offset_at_time(history, request.from_time).min(reply.end_offset));
+                from_offset = from_offset.max(find_start_offset(history, request).min(reply.end_offset));
             }
             check_read(group, history, &ReadRequest { from_offset, ..*request }, reply)
         }
@@ -367,7 +367,7 @@ fn check_error(
             history.is_confirmed(ProducerId::from_name(&request.producer_id), request.sequence)
         }
         (ErrorCode::OffsetOutOfRange, Request::Read(request)) if request.from_time != 0 => {
-            history.start_offset >= find_offset_at_time(history, request.from_time).max(1)
+            history.start_offset >= find_start_offset(history, request).max(1)
         }
         (ErrorCode::OffsetOutOfRange, Request::Read(request)) => {
             !(history.start_offset..=attempt.end_offset).contains(&request.from_offset)

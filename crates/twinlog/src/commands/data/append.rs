@@ -27,7 +27,7 @@ pub struct Arguments {
     #[arg(group = "content", allow_negative_numbers = true)]
     value: Option<OsString>,
     /// The group [default: the one that the key maps to]
-    #[arg(long, value_name = "G", required_unless_present = "key")]
+    #[arg(long, value_name = "G", required_unless_present_any = ["key", "records_file"])]
     group: Option<u32>,
     /// The key [default: none]
     #[arg(long, value_name = "K")]
@@ -45,20 +45,21 @@ pub struct Arguments {
     #[arg(long, value_name = "BALANCE", allow_negative_numbers = true)]
     minimum: Option<i64>,
     /// Append the records of a JSON Lines file as written by `export`, or of standard input for `-`. After an
-    /// interruption, the same command continues a file where it stopped
-    #[arg(long, group = "content", value_name = "FILE", requires = "group")]
+    /// interruption, the same command continues a file where it stopped. Without --group, each line goes to its `group`,
+    /// or else to that of its key
+    #[arg(long, group = "content", value_name = "FILE")]
     #[arg(conflicts_with_all = ["key", "if_version", "if_absent", "if_next_offset", "producer_id"])]
     #[arg(conflicts_with_all = ["idempotency_key", "expires", "headers"])]
     records_file: Option<PathBuf>,
     /// With --records-file, continue an interrupted run, or fail if there is none. A pipe continues only with this
-    #[arg(long, conflicts_with = "restart")]
+    #[arg(long, conflicts_with = "restart", requires = "group")]
     resume: bool,
     /// With --records-file, append every line, although an interrupted run has appended some
     #[arg(long)]
     restart: bool,
     /// With --records-file, also append the lines whose `group` differs from --group, or whose `group_count` differs
     /// from this cluster's
-    #[arg(long)]
+    #[arg(long, requires = "group")]
     allow_other_groups: bool,
     /// With --records-file, the `group_count` of the lines that lack one, as in exports before release 0.5.0
     #[arg(long, value_name = "N", conflicts_with = "allow_other_groups")]
@@ -158,10 +159,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(path) = &arguments.records_file {
         let input = open_input(path)?;
         let is_regular_file = input.metadata()?.is_file();
-        if is_regular_file {
+        if arguments.group.is_none() {
+            ensure!(is_regular_file, UsageError::new("without --group, --records-file must be a regular file"));
+            ensure!(arguments.generation.is_none(), UsageError::new("--generation requires --group"));
+        }
+        if is_regular_file && arguments.group.is_some() {
             import::check_open_amounts(&input)?;
         }
-        let scan_ends = is_regular_file.then(|| import::list_scan_ends(&input)).transpose()?;
         let resumption = arguments.select_resumption(is_regular_file);
         // This also resolves a redirected standard input. A deleted file has no path.
         let canonical_path = std::fs::canonicalize(format!("/proc/self/fd/{}", input.as_raw_fd())).ok();
@@ -169,13 +173,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             canonical_path.filter(|_| is_regular_file).map(|path| xxh3_64(path.as_os_str().as_encoded_bytes()));
         return arguments.common.run_with_client(async |client| {
             let Arguments { source_group_count, allow_partial_appends, .. } = arguments;
-            let destination = (arguments.group.filter(|_| !arguments.allow_other_groups)).map(|group| Destination {
-                group,
-                metadata: client.get_metadata(),
-                source_group_count,
-            });
-            let options = InputOptions { is_regular_file, scan_ends, path_hash, destination, allow_partial_appends };
-            import::append_records(client, InputReader::new(input, options), request, resumption, is_json).await
+            let create_reader = |group, input: File| {
+                let destination = Destination { group, metadata: client.get_metadata(), source_group_count };
+                let destination = Some(destination).filter(|_| !arguments.allow_other_groups);
+                let scan_ends = is_regular_file.then(|| import::list_scan_ends(&input)).transpose()?;
+                let options =
+                    InputOptions { is_regular_file, scan_ends, path_hash, destination, allow_partial_appends };
+                Ok(InputReader::new(input, options))
+            };
+            let Some(group) = arguments.group else {
+                let inputs =
+                    import::divide_input(input, client.get_metadata(), source_group_count, allow_partial_appends)?;
+                return import::append_to_groups(&client, inputs, create_reader, request, resumption, is_json).await;
+            };
+            import::append_records(client.clone(), create_reader(group, input)?, request, resumption, is_json).await
         });
     }
     ensure!(!arguments.resume && !arguments.restart, UsageError::new("--resume and --restart require --records-file"));
@@ -209,7 +220,7 @@ fn find_next_confirmation(request: &AppendRequest, error: &Error) -> Option<u64>
     (sequence > request.confirmed_sequence).then_some(sequence)
 }
 
-fn open_input(path: &Path) -> anyhow::Result<File> {
+pub(super) fn open_input(path: &Path) -> anyhow::Result<File> {
     if path == Path::new("-") {
         return Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?.into());
     }

@@ -30,6 +30,7 @@ pub mod statement;
 mod table;
 pub mod tail;
 pub mod transfer;
+pub mod transfer_file;
 pub mod transfer_format;
 pub mod trim;
 

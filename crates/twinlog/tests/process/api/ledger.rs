@@ -217,9 +217,11 @@ async fn payment_goes_from_authorization_to_refund_and_settlement() {
     let client = cluster.connect_client().await;
     let ledger = Ledger::new(client.clone());
     create_ledger(&cluster, "alice shop").await;
+    let mut closes = BTreeMap::new();
     for (arguments, expected_text) in [
         ("transfer --id 1 --from external --to alice --amount 1000", "completed"),
-        ("authorize --order a --payer alice --amount 600", "completed"),
+        ("authorize --order a --payer alice --amount 450", "completed"),
+        ("authorize --order a --payer alice --amount 600 --raise", "completed"),
         ("authorize --order b --payer alice --amount 401", "rejected"),
         ("authorize --order c --payer alice --amount 400", "completed"),
         ("audit", "-1000 in 7 accounts + 1000 held + 0 rejected + 0 in transit = 0"),
@@ -230,18 +232,27 @@ async fn payment_goes_from_authorization_to_refund_and_settlement() {
         ("capture --order a --payer alice --merchant shop --amount 500", "completed"),
         ("balance shop", "495"),
         ("transfer --id 2 --from external --to shop --amount 1000", "completed"),
+        ("audit --at MONDAY", "0 in 7 accounts + 0 held + 0 rejected + 0 in transit = 0"),
         ("refund --order a --payer alice --id 1 --amount 300", "completed"),
         ("refund --order a --payer alice --id 1 --amount 300", "completed"),
         ("refund --order a --payer alice --id 2 --amount 201", "rejected"),
         ("balance alice", "800"),
-        ("settle --id 1 --merchant shop --amount 1196", "rejected"),
-        ("settle --id 2 --merchant shop --amount 1195", "completed"),
+        ("statement alice", "+1000 transfer/external/1\n-500 capture/alice/a\n+300 refund/alice/1\nbalance 800"),
+        ("settle --merchant shop --at MONDAY", "rejected"),
+        ("settle --merchant shop --at TUESDAY", "completed: pay out 1195"),
+        ("settle --merchant shop --at TUESDAY", "completed: pay out 1195"),
         ("balance external", "-805"),
         ("authorize --order d --payer alice --amount 7", "completed"),
         ("freeze alice", "completed"),
         ("capture --order d --payer alice --merchant shop --amount 7", "rejected"),
     ] {
-        let output = run_ledger(&cluster, arguments).await;
+        // A day closes before the first command that names it.
+        let mut arguments = arguments.to_owned();
+        if let Some((command, day)) = arguments.split_once(" --at ") {
+            arguments =
+                format!("{command} --at {}", closes.entry(day.to_owned()).or_insert(super::closes::mark_time().await));
+        }
+        let output = run_ledger(&cluster, &arguments).await;
         assert!(output.contains(expected_text), "{arguments}: {output}");
         wait_for_final_balances(&ledger).await;
     }

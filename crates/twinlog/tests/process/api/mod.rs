@@ -24,6 +24,7 @@ mod retries;
 mod scans;
 mod shell;
 mod subscriptions;
+mod transfer_files;
 mod transfers;
 
 use std::fmt::Debug;

@@ -317,8 +317,14 @@ impl InputReader {
 /// Checks the limits here, where the line number is known. The refusal of an append would only name its batch.
 fn parse_line(text: &[u8], options: &InputOptions) -> anyhow::Result<InputLine> {
     let input_line = parse_json_line(text)?;
-    let InputLine::Record(line) = &input_line else { return Ok(input_line) };
-    if let Some(destination) = &options.destination {
+    if let InputLine::Record(line) = &input_line {
+        check_line(line, options.destination.as_ref())?;
+    }
+    Ok(input_line)
+}
+
+pub fn check_line(line: &RecordLine, destination: Option<&Destination>) -> anyhow::Result<()> {
+    if let Some(destination) = destination {
         destination.check_line(line)?;
     }
     let sizes = [
@@ -329,5 +335,5 @@ fn parse_line(text: &[u8], options: &InputOptions) -> anyhow::Result<InputLine> 
     for (name, size, limit) in sizes {
         ensure!(size <= limit, "the {name} size in bytes is {size}, which exceeds the limit of {limit}");
     }
-    Ok(input_line)
+    Ok(())
 }

@@ -3,15 +3,18 @@
 mod appender;
 mod boundaries;
 mod destination;
+mod division;
 mod input;
 mod lines;
 mod open_amounts;
 mod progress;
 
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::mpsc;
@@ -20,6 +23,7 @@ use twinlog_net::listen_for_termination;
 
 use self::appender::{AppendedRecords, BatchAppender, LogEnd, get_log_end};
 pub use self::destination::Destination;
+pub use self::division::divide_input;
 use self::input::Batch;
 pub use self::input::list_scan_ends;
 pub use self::input::{InputOptions, InputReader};
@@ -28,6 +32,9 @@ use self::open_amounts::OpenAmountsError;
 pub use self::open_amounts::check_open_amounts;
 use self::progress::{InputIdentity, Progress, ProgressDirectory, ProgressFile};
 use crate::output::{print_json, print_line};
+
+/// The groups of a divided input that append at a time.
+const CONCURRENT_GROUP_COUNT: usize = 16;
 
 /// What a run does about an interrupted run that had the same group, and the same path or first record.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,15 +75,69 @@ impl ImportSummary {
 /// lines are appended.
 pub async fn append_records(
     client: Client,
-    mut reader: InputReader,
+    reader: InputReader,
     template: AppendRequest,
     resumption: Resumption,
     is_json: bool,
 ) -> anyhow::Result<()> {
+    let run = append_lines(client, reader, template, resumption, &create_progress_bar()?).await?;
+    finish_runs(vec![run], is_json)
+}
+
+/// Like [`append_records`] for each group of a divided input. No group forgets its progress before all have ended, so
+/// that a repeated command appends no line twice.
+pub async fn append_to_groups(
+    client: &Client,
+    inputs: Vec<(u32, File)>,
+    create_reader: impl Fn(u32, File) -> anyhow::Result<InputReader>,
+    template: AppendRequest,
+    resumption: Resumption,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let progress_bar = create_progress_bar()?;
+    let append_group = async |(group, input)| {
+        let template = AppendRequest { group: Some(group), ..template.clone() };
+        let result =
+            append_lines(client.clone(), create_reader(group, input)?, template, resumption, &progress_bar).await;
+        result.map_err(|error| {
+            anyhow::anyhow!(
+                "among the lines for group {group}: {error:#}\nother groups may have some of their lines, and the same \
+                 command without --restart skips those"
+            )
+        })
+    };
+    let runs = stream::iter(inputs).map(append_group).buffered(CONCURRENT_GROUP_COUNT).try_collect().await?;
+    finish_runs(runs, is_json)
+}
+
+/// A run that has appended every line, and still has its progress file.
+struct CompleteRun {
+    summary: ImportSummary,
+    delete_progress: Box<dyn FnOnce() -> anyhow::Result<()>>,
+}
+
+/// If a summary cannot be printed, the progress files stay, so that a repeated command appends nothing.
+fn finish_runs(runs: Vec<CompleteRun>, is_json: bool) -> anyhow::Result<()> {
+    let result = runs.iter().try_for_each(|run| run.summary.print(is_json));
+    result.and_then(|()| runs.into_iter().try_for_each(|run| (run.delete_progress)())).context("every line is appended")
+}
+
+fn create_progress_bar() -> anyhow::Result<ProgressBar> {
+    Ok(ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {human_pos} records, {per_sec}")?))
+}
+
+async fn append_lines(
+    client: Client,
+    mut reader: InputReader,
+    template: AppendRequest,
+    resumption: Resumption,
+    progress_bar: &ProgressBar,
+) -> anyhow::Result<CompleteRun> {
     let group = template.group.unwrap_or_default();
     let Some(first_line) = reader.hash_next_line()? else {
         ensure!(resumption != Resumption::Required, "--resume: the input is empty");
-        return ImportSummary { group, ..ImportSummary::default() }.print(is_json);
+        let summary = ImportSummary { group, ..ImportSummary::default() };
+        return Ok(CompleteRun { summary, delete_progress: Box::new(|| Ok(())) });
     };
     let &InputOptions { is_regular_file, path_hash, .. } = reader.get_options();
     let identity = InputIdentity {
@@ -105,21 +166,19 @@ pub async fn append_records(
     let skipped_line_count = progress.appended.line_count;
 
     let mut appender = BatchAppender::new(client, template, file, progress);
-    if let Err(error) = append_batches(&mut appender, pending_batch, reader).await {
+    if let Err(error) = append_batches(&mut appender, pending_batch, reader, progress_bar).await {
         return Err(suspend_run(appender, resumption, error));
     }
-    // If this fails, the progress file stays, so that a repeated command appends nothing.
     let summary = ImportSummary { group, appended: appender.get_appended_records(), skipped_line_count };
-    summary.print(is_json).context("every line is appended")?;
     other_prefixes.retain(|(_, is_matched)| is_matched.load(Ordering::Relaxed));
     let repeated_prefixes: Vec<_> = other_prefixes.iter().map(|(prefix, _)| *prefix).collect();
-    let finish_run = || {
+    let delete_progress = move || {
         let directory = ProgressDirectory::open()?;
         directory.delete_superseded(identity, &repeated_prefixes)?;
         // Other pipes repeat their lines on purpose, and `--resume` must not take this run for a later one.
         appender.finish_run(!is_regular_file && first_line.is_exported)
     };
-    finish_run().context("every line is appended")
+    Ok(CompleteRun { summary, delete_progress: Box::new(delete_progress) })
 }
 
 /// Returns the progress of the run to continue, or that of a new run which starts at `log_end`.
@@ -196,6 +255,7 @@ async fn append_batches(
     appender: &mut BatchAppender,
     pending_batch: Option<Batch>,
     mut reader: InputReader,
+    progress_bar: &ProgressBar,
 ) -> anyhow::Result<()> {
     let mut termination = std::pin::pin!(listen_for_termination()?);
     // A signal to a pipeline also ends the input, which the reader can see before `termination` completes.
@@ -213,8 +273,6 @@ async fn append_batches(
         }
         let _closed = sender.blocking_send(result);
     });
-    let style = ProgressStyle::with_template("{spinner} {human_pos} records, {per_sec}")?;
-    let progress_bar = ProgressBar::new_spinner().with_style(style);
     loop {
         let result = tokio::select! {
             biased;
@@ -230,7 +288,7 @@ async fn append_batches(
         let first_line_number = appender.get_progress().appended.line_count + 1;
         let describe_lines = || format!("lines {first_line_number} to {}", batch.end.line_count);
         appender.append_batch(&batch).await.with_context(describe_lines)?;
-        progress_bar.set_position(appender.get_appended_records().record_count);
+        progress_bar.inc(batch.records.len() as u64);
     }
 }
 

@@ -10,6 +10,8 @@ import twinlog.client.Binding.Completion;
 import twinlog.client.Binding.ListHolds;
 import twinlog.v1.LogOuterClass.AppendReply;
 import twinlog.v1.LogOuterClass.AppendRequest;
+import twinlog.v1.LogOuterClass.BalancesReply;
+import twinlog.v1.LogOuterClass.BalancesRequest;
 import twinlog.v1.LogOuterClass.Call;
 import twinlog.v1.LogOuterClass.CallReply;
 import twinlog.v1.LogOuterClass.CommitCursorReply;
@@ -31,6 +33,8 @@ import twinlog.v1.LogOuterClass.ReadRequest;
 import twinlog.v1.LogOuterClass.RequestOutcome;
 import twinlog.v1.LogOuterClass.ScanReply;
 import twinlog.v1.LogOuterClass.ScanRequest;
+import twinlog.v1.LogOuterClass.StatementReply;
+import twinlog.v1.LogOuterClass.StatementRequest;
 import twinlog.v1.LogOuterClass.SubscribeRequest;
 import twinlog.v1.LogOuterClass.TrimReply;
 import twinlog.v1.LogOuterClass.TrimRequest;
@@ -131,6 +135,16 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Snapshot> readSnapshot(ByteString keyPrefix) {
     return connection.submitCommand(commandTemplate.toBuilder().setReadSnapshot(keyPrefix), Completion::getSnapshot);
+  }
+
+  /** Returns the accounts and their totals just before a past time. The timeout applies to each of its calls. */
+  public CompletableFuture<BalancesReply> readBalances(BalancesRequest request) {
+    return connection.submitCommand(commandTemplate.toBuilder().setReadBalances(request), Completion::getBalances);
+  }
+
+  /** Returns the changes of an account between two times, oldest first, with its opening and closing balances. */
+  public CompletableFuture<StatementReply> readStatement(StatementRequest request) {
+    return connection.submitCommand(commandTemplate.toBuilder().setReadStatement(request), Completion::getStatement);
   }
 
   /**

@@ -6,6 +6,7 @@ import static twinlog.client.Messages.createAccountOpening;
 import static twinlog.client.Messages.createAppend;
 import static twinlog.client.Messages.createCapture;
 import static twinlog.client.Messages.createCredit;
+import static twinlog.client.Messages.createExternalPayer;
 import static twinlog.client.Messages.createGet;
 import static twinlog.client.Messages.createHold;
 import static twinlog.client.Messages.createMinimumChange;
@@ -18,9 +19,11 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import twinlog.v1.LogOuterClass.AccountState;
+import twinlog.v1.LogOuterClass.BalancesRequest;
 import twinlog.v1.LogOuterClass.ErrorCode;
 import twinlog.v1.LogOuterClass.HistoryRequest;
 import twinlog.v1.LogOuterClass.ReadRequest;
+import twinlog.v1.LogOuterClass.StatementRequest;
 
 class LedgerTest extends ClusterFixture {
   @Test
@@ -48,5 +51,28 @@ class LedgerTest extends ClusterFixture {
     assertEquals(encodeText("eur/alice"), history.getChanges(0).getRecord().getDebit().getPayer());
     client.removeLedger(encodeText("eur/")).join();
     assertEquals(List.of(), client.listLedgers().join());
+  }
+
+  @Test
+  void closeAndStatementAgree() throws InterruptedException {
+    client.append(createTransfer("close/1", createExternalPayer("chf/bank"), createCredit("chf/bob", 5))).join();
+    // The leaders' estimates of the time differ from this clock by less than the delay.
+    Thread.sleep(100);
+    long midnight = System.currentTimeMillis();
+    Thread.sleep(100);
+    var refund = createTransfer("close/2", createExternalPayer("chf/bob"), createCredit("chf/bank", 5));
+    client.append(refund.toBuilder().setCreditWaitMs(50_000).build()).join();
+
+    var request = BalancesRequest.newBuilder().setTime(midnight).addPrefixes(encodeText("chf/"));
+    var close = client.readBalances(request.build()).join();
+    var amounts = close.getAccountsList().stream().map(account -> account.getBalance() + account.getInTransit());
+    assertEquals(List.of(-5L, 5L), amounts.sorted().toList());
+    assertEquals("0", close.getTotals(0).getTotal());
+    var selection = StatementRequest.newBuilder().setKey(encodeText("chf/bank")).setFromTime(midnight);
+    var statement = client.readStatement(selection.build()).join();
+    assertEquals(List.of(-5L, 0L), List.of(statement.getOpeningBalance(), statement.getClosingBalance()));
+    assertEquals(List.of(encodeText("chf/bob")), statement.getLines(0).getCounterpartiesList());
+    var refusal = getRefusal(client.readBalances(request.setTime(2 * midnight).build()));
+    assertEquals(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, refusal.getCode());
   }
 }

@@ -1,0 +1,79 @@
+//! Binds the ID of a batch to its rows, in a record of the cluster.
+//!
+//! An idempotency key binds a row only in its payer's group, and only for the idempotency window. So without this
+//! record, a repeat would pay a row again after an edit of its `id` or its `from`, or after that window.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use prost::Message;
+use twinlog_client::{AppendRequest, Client, Condition, ErrorCode, GetRequest, NewRecord};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::input::TransferFile;
+use super::sender::RowOptions;
+use crate::arguments::UsageError;
+
+const KEY_PREFIX: &str = "transfer-file/";
+
+pub struct BatchRecord {
+    key: Bytes,
+    value: Bytes,
+}
+
+impl BatchRecord {
+    /// The checksum covers the requests, so neither the order of the rows nor the file's format changes it.
+    pub fn new(batch_id: &str, file: &TransferFile, options: RowOptions) -> Self {
+        let hash_row = |row| xxh3_128(&options.create_request(file, row).encode_to_vec());
+        let checksum = file.rows.iter().map(hash_row).fold(0, u128::wrapping_add);
+        let total: u128 = file.rows.iter().map(|row| u128::from(row.amount)).sum();
+        let value = format!("{} rows, total {total}, checksum {checksum:032x}", file.rows.len());
+        Self { key: format!("{KEY_PREFIX}{batch_id}").into(), value: value.into() }
+    }
+
+    pub fn describe_rows(&self) -> impl std::fmt::Display {
+        self.value.escape_ascii()
+    }
+
+    /// Returns whether an earlier run has started this batch. Fails unless its rows can be sent again.
+    pub async fn check_earlier_run(&self, client: &Client) -> anyhow::Result<bool> {
+        let key = self.key.escape_ascii();
+        let reply = client.get(GetRequest::new([self.key.clone()])).await;
+        let mut results = reply.with_context(|| format!("cannot read the key {key}"))?.results;
+        let Some(record) = results.pop().and_then(|result| result.record) else { return Ok(false) };
+        let start_time = UNIX_EPOCH + Duration::from_millis(record.timestamp);
+        let start = humantime::format_rfc3339_seconds(start_time);
+        if record.value != self.value {
+            bail!(UsageError::new(format!(
+                "this --batch-id has started at {start} with {}, but now has {}: finish it with its original file and \
+                 options, and give only new or corrected rows another --batch-id",
+                record.value.escape_ascii(),
+                self.describe_rows()
+            )));
+        }
+        let metadata = client.get_metadata();
+        let windows = (0..metadata.get_group_count() as u32)
+            .map(|group| metadata.get_group_retention(group).get_idempotency_window());
+        // The rest of the window is for the run itself, and for the error of this machine's clock.
+        let max_age = windows.min().unwrap_or_default() / 2;
+        ensure!(
+            SystemTime::now().duration_since(start_time).unwrap_or_default() < max_age,
+            "this --batch-id has started at {start}, over half of the idempotency window ago, so a repeat could pay its \
+             rows again: find the unpaid ones with `twinlog statement`, and give them another --batch-id"
+        );
+        Ok(true)
+    }
+
+    /// Stores the record before the first row is sent.
+    pub async fn start_batch(&self, client: &Client, min_copies: u32) -> anyhow::Result<()> {
+        let conditions = vec![Condition::require_absent(self.key.clone())];
+        let request = AppendRequest::new([NewRecord::put(self.key.clone(), self.value.clone())]);
+        match client.append(AppendRequest { conditions, min_copies, ..request }).await {
+            Err(error) if error.code() == ErrorCode::ConditionFailed => self.check_earlier_run(client).await.map(drop),
+            result => result
+                .map(drop)
+                .with_context(|| format!("no row is paid: cannot write the key {}", self.key.escape_ascii())),
+        }
+    }
+}
