@@ -287,7 +287,8 @@ impl ExpectedRecords<'_> {
                     return Err((ErrorCode::AccountBlocked, 0));
                 }
                 if hold != logged_hold {
-                    self.add_row(Some(Row::Hold(hold.clone())), Record::default());
+                    let moved_deadline = Record { previous_offset: Some(record.offset), ..Record::default() };
+                    self.add_row(Some(Row::Hold(hold.clone())), moved_deadline);
                 }
                 self.add_row(Some(Row::ClosedHold(hold.clone())), Record::default());
                 match hold.amount.checked_sub(debit) {
