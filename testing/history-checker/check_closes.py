@@ -122,7 +122,9 @@ class CloseChecker:
                 debit.reference,
                 [debit.payer] * bool(debit.payer),
             ):
-                self.report("wrong_statement", summary, f"{format_message(line)} has the debit {format_message(debit)}")
+                self.report(
+                    "wrong_statement_payer", summary, f"{format_message(line)} has the debit {format_message(debit)}"
+                )
 
     def check_error(self, summary, request):
         error, checker = pb.Error.FromString(summary["error"]), self.checker

@@ -1,10 +1,16 @@
-"""An etcd cluster of three members, whose links to each other pass through proxies that can stall or delay them."""
+"""An etcd cluster of three members, whose links to each other pass through proxies that can stall or delay them.
+
+Its clients use TLS, without which a relay does not read all members at once.
+"""
 
 import asyncio
 import contextlib
 import functools
 import re
+import subprocess
 import threading
+
+from support import TWINLOG
 
 CLIENT_PORT, PEER_PORT, PROXY_PORT, MEMBER_COUNT = 17610, 17620, 17630, 3
 
@@ -13,28 +19,33 @@ class EtcdMembers:
     """A part of FaultCluster."""
 
     # The members that exchange nothing with any other, and the delay of each chunk that a member sends or receives.
-    isolated_members, member_delays_s, has_etcd_proxies = (), {}, False
+    isolated_members, member_delays_s = (), {}
 
     def list_etcd_addresses(self):
         return [f"{self.host}:{CLIENT_PORT + index}" for index in range(MEMBER_COUNT)]
 
     def start_etcd_member(self, index):
-        if not self.has_etcd_proxies:
-            self.has_etcd_proxies = True
+        tls_directory = self.directory / "etcd-tls"
+        if not tls_directory.exists():
+            for arguments in (["init"], ["issue", "--name", "etcd", "--role", "witness", "--host", self.host]):
+                subprocess.run([TWINLOG, "tls", *arguments, "--dir", tls_directory], check=True, capture_output=True)
             threading.Thread(target=asyncio.run, args=[self.serve_etcd_proxies()], daemon=True).start()
-        name, client_url = f"etcd-{index}", "http://" + self.list_etcd_addresses()[index]
+        name, client_url = f"etcd-{index}", "https://" + self.list_etcd_addresses()[index]
         peer_urls = [f"http://{self.host}:{PROXY_PORT + member}" for member in range(MEMBER_COUNT)]
         flags = {
             "name": name,
             "data-dir": self.directory / name,
             "listen-client-urls": client_url,
             "advertise-client-urls": client_url,
+            "cert-file": tls_directory / "etcd.pem",
+            "key-file": tls_directory / "etcd-key.pem",
             "listen-peer-urls": f"http://{self.host}:{PEER_PORT + index}",
             "initial-advertise-peer-urls": peer_urls[index],
             "initial-cluster": ",".join(f"etcd-{member}={url}" for member, url in enumerate(peer_urls)),
         }
         self.start_process(name, ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())], {"GOMAXPROCS": "2"})
         self.store_flags = ["--witness-backend", "etcd", "--witness-endpoints", ",".join(self.list_etcd_addresses())]
+        self.store_flags += ["--witness-tls-ca", tls_directory / "ca.pem"]
 
     async def serve_etcd_proxies(self):
         servers = [
