@@ -8,7 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support import TWINLOG, ProcessCluster, create_stub, get_error_name, grpc, log_pb2
+from support import TWINLOG, ProcessCluster, create_stub, decode_error, get_error_name, grpc, log_pb2
 
 from model import LEDGER_PREFIX
 
@@ -108,6 +108,33 @@ def probe_account_rules(stub, group, part):
     return results
 
 
+def read_restored_closes(cluster, stub, until_ms):
+    """Returns summaries like those of load.py. Up to until_ms, closes and statements must be those of the original cluster."""
+    random, summaries, now_ms = cluster.part_random, [], int(time.time() * 1000) - 1
+    for _ in range(30):
+        end_time = random.choice([until_ms + 1, until_ms - int(2 ** random.uniform(0, 15)), until_ms + 500, now_ms])
+        key, start_time = random.choice([b"t/", LEDGER_PREFIX]) + b"%d" % random.randrange(3), end_time - 5000
+        statement = log_pb2.StatementRequest(
+            group=random.randrange(cluster.group_count), key=key, from_time=start_time, to_time=end_time
+        )
+        for kind, method, request in [
+            ("balances", stub.ReadBalances, log_pb2.BalancesRequest(time=end_time, prefixes=[b"t/"])),
+            ("statement", stub.ReadStatement, statement),
+        ]:
+            # The checker compares only what has started after the last loss of writes, and of the others the totals.
+            start = time.monotonic() - (now_ms - until_ms) / 1000 if end_time <= until_ms + 1 else -1
+            summary = {"kind": kind, "start": start, "end": time.monotonic(), "request": request.SerializeToString()}
+            try:
+                summaries.append(
+                    summary
+                    | {"pages": [page.SerializeToString() for page in method(request, timeout=20)], "error": None}
+                )
+            except grpc.RpcError as error:
+                if get_error_name(error) != "OFFSET_OUT_OF_RANGE":
+                    summaries.append(summary | {"pages": [], "error": decode_error(error).SerializeToString()})
+    return summaries
+
+
 def disturb_restore(target, random, stop_event):
     """Kills or reboots nodes of target up to three times."""
     nodes = range(len(target.endpoints))
@@ -188,11 +215,14 @@ def restore_backup(cluster, until_ms):
                 create_stub(target.endpoints[0]),
                 target.run_command("scan", "--all", "--summary", "--prefix", "t/", "--timeout", "20s"),
             )
+            closes = read_restored_closes(cluster, stub, until_ms)
             parts = [read_restored_group(stub, group) for group in range(cluster.group_count)]
             for group, part in enumerate(parts):
                 part["probes"] = probe_account_rules(stub, group, part) if has_ledger else []
                 repeat_requests(stub, part, [pair for pair in acknowledged if pair[1].group == group])
             with open(history_path, "ab") as file:
+                for close in closes:
+                    pickle.dump(close, file)
                 pickle.dump(
                     {
                         "kind": "restored",
