@@ -1749,9 +1749,16 @@ class HistoryChecker:
             for node in replica_nodes.intersection(event.get("silent_nodes", event.get("nodes")))
             if event["start"] < attempt.end
         ]
-        has_reboot = any(event["kind"] == "reboot" for event, _ in stops)
-        if has_reboot and self.clock_time < attempt.start and self.overlaps_event(attempt, ["recover"], 0):
-            return True  # A rebooted replica takes over from a tail while the clocks disagree.
+        group, reboots = attempt.request.group, [(event, node) for event, node in stops if event["kind"] == "reboot"]
+        for election in self.replica_events.list_events(group, ["elected"], attempt.start, attempt.end):
+            for event in (event for event, node in reboots if node == election.node):
+                if self.clock_time < event["end"]:
+                    return True  # It has had no confirmed time since.
+                modes = self.replica_events.list_events(group, ["fenced", "rejoined"], 0, event["start"])
+                last_mode = max(modes, key=lambda mode: mode.start, default=None)
+                is_recent = attempt.start - MAX_START_DELAY_S < event.get("restarted", event["end"])
+                if is_recent and last_mode and (last_mode.name, last_mode.node) == ("fenced", election.node):
+                    return True  # It was the only active replica.
         stops = [
             (event, node)
             for event, node in stops
