@@ -168,6 +168,9 @@ def check_backup(checker):
     for event in events:
         if event["status"] and not event.get("may_fail") and checker.loss_time == float("inf"):
             checker.report("failed_" + event["kind"], str(event))
+    for event in checker.list_events("failed_compaction") + checker.list_events("failed_statement"):
+        if checker.loss_time == float("inf"):
+            checker.report(event["kind"], str(event))
     if events and not any(event["status"] for event in checker.list_events("backup_run")):
         check_backup_rows(checker)
     for restored in (summary for summary in checker.summaries if summary["kind"] == "restored"):

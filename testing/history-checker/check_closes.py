@@ -103,7 +103,9 @@ class CloseChecker:
             return
         opening_record = log.get_latest(request.key, start_offset)
         expected, balance = [], int(opening_record.value) if opening_record else 0
-        expected_opening = balance, opening_record is None
+        # The command does not print whether the account was absent.
+        expected_opening = balance, opening_record is None and "is_archived" not in summary
+        self.counts["archived_statements"] += "is_archived" in summary
         for offset in log.versions.get(request.key, ()):
             if start_offset <= offset < end_offset:
                 expected.append(self.build_line(log, offset, balance))

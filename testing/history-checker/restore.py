@@ -33,12 +33,16 @@ def run_parts(cluster, target, arguments, part_count, **details):
         return list(executor.map(run_part, range(part_count)))
 
 
-def finish_backup(cluster):
+def finish_backup(cluster, archive):
     """Completes and verifies the backup. check_backup.py compares its rows with the logs."""
     for name in cluster.backup_names:
         cluster.stop_process(name)
     path, part_count = cluster.directory / "backup", cluster.part_random.choice([1, len(cluster.backup_names)])
     run_parts(cluster, cluster, ["run", "--once", "--timeout", "20s", "--to", path], part_count)
+    archive.read_final_statements()
+    with open(cluster.directory / "history.pickle", "ab") as file:
+        for summary in archive.summaries:
+            pickle.dump(summary, file)
     [result] = run_parts(cluster, cluster, ["verify", "--json", "--from", path], 1)
     if not result.returncode:
         first_ms = int(1000 * (cluster.load_start_time + 4 + time.time() - time.monotonic()))

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from support import TWINLOG, ProcessCluster, find_binary, grpc, log_pb2, wait_until
 
+from archive import ArchiveLoad
 from bypass_episodes import BypassEpisodes
 from connections import create_stub, read_metrics
 from copy_episodes import RELAY_FAULTS, CopyEpisodes
@@ -1552,6 +1553,7 @@ def run_history():
         stop_event = threading.Event()
         log_watcher = threading.Thread(target=cluster.watch_logs, args=[stop_event])
         log_watcher.start()
+        archive = ArchiveLoad(cluster, SEED) if settings["has_backup"] else None
         try:
             load = subprocess.Popen(
                 [sys.executable, SCRIPT_DIRECTORY / "load.py", json.dumps(settings), directory / "history.pickle"]
@@ -1580,11 +1582,12 @@ def run_history():
             except NotRestored:
                 pass
             (directory / "history.pickle.stop").touch()
+            archive and archive.stop_rounds()
             load.wait(100)
             if not any(event["kind"] == "not_restored" for event in cluster.events):
                 placements = cluster.list_placements()
                 if settings["has_backup"]:
-                    finish_backup(cluster)
+                    finish_backup(cluster, archive)
                 compare_replicas(cluster, placements)
         finally:
             cluster.stop_commands()
