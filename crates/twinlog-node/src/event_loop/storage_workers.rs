@@ -1,4 +1,7 @@
 //! The threads that run storage jobs. A class starts a further thread only when all of its threads are busy.
+//!
+//! A wake-up costs as much as a tenth of a transfer. So the event loop wakes one thread for a burst of jobs, and each thread that
+//! takes a job wakes the next.
 
 use std::{
     collections::VecDeque,
@@ -81,7 +84,16 @@ struct QueueState {
     /// Storage bounds the jobs in flight in each class.
     jobs: VecDeque<Job>,
     idle_thread_count: usize,
+    /// Set from the notification of an idle thread until a thread takes a job.
+    is_wakeup_pending: bool,
     is_closed: bool,
+}
+
+impl QueueState {
+    /// Returns whether the caller must notify an idle thread.
+    fn request_wakeup(&mut self) -> bool {
+        !self.jobs.is_empty() && self.idle_thread_count > 0 && !std::mem::replace(&mut self.is_wakeup_pending, true)
+    }
 }
 
 impl ThreadPool {
@@ -89,10 +101,9 @@ impl ThreadPool {
         let mut state = self.shared.lock_state();
         state.jobs.push_back(job);
         let has_idle_thread = state.jobs.len() <= state.idle_thread_count;
-        drop(state);
-        if has_idle_thread {
-            self.shared.job_available.notify_one();
-        } else if self.thread_count < self.max_thread_count
+        self.shared.wake_next_thread(state);
+        if !has_idle_thread
+            && self.thread_count < self.max_thread_count
             && let Err(error) = self.start_thread()
             && self.thread_count == 0
         {
@@ -121,6 +132,13 @@ impl SharedQueue {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn wake_next_thread(&self, mut state: MutexGuard<'_, QueueState>) {
+        if state.request_wakeup() {
+            drop(state);
+            self.job_available.notify_one();
+        }
+    }
+
     fn run_jobs(&self) {
         while let Some(job) = self.wait_for_job() {
             (self.handle_result)(job.run());
@@ -133,7 +151,10 @@ impl SharedQueue {
         let wait_result = self.job_available.wait_while(state, |state| state.jobs.is_empty() && !state.is_closed);
         let mut state = wait_result.unwrap_or_else(PoisonError::into_inner);
         state.idle_thread_count -= 1;
-        if state.is_closed { None } else { state.jobs.pop_front() }
+        state.is_wakeup_pending = false;
+        let job = state.jobs.pop_front().filter(|_| !state.is_closed);
+        self.wake_next_thread(state);
+        job
     }
 }
 

@@ -4,6 +4,7 @@
 //! was applied meanwhile.
 
 mod history;
+mod job_queue;
 mod keys;
 mod scans;
 mod time_search;
@@ -28,7 +29,7 @@ use crate::disk::layout::Layout;
 use crate::disk::layout::losses::LostOffsets;
 use crate::disk::{Disk, ReadErrorKind, ReadFailure};
 use crate::{
-    Event, HistoryQuery, JobClass, LOOKUP_THREAD_COUNT, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth,
+    Event, HistoryQuery, JobClass, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth,
     StartTime, StorageError, WriteSequence,
 };
 
@@ -88,22 +89,8 @@ enum ReadClass {
     Other,
 }
 
-/// The reads of one class.
-#[derive(Default)]
-struct JobQueue {
-    running_count: usize,
-    /// Reads that wait for a job, with the layout that they were evaluated against.
-    waiting: VecDeque<(PendingRead, Arc<Layout>)>,
-}
-
-impl JobQueue {
-    fn take_next_read(&mut self, max_running_count: usize) -> Option<(PendingRead, Arc<Layout>)> {
-        if self.running_count >= max_running_count {
-            return None;
-        }
-        self.waiting.pop_front().inspect(|_| self.running_count += 1)
-    }
-}
+/// Each read has the layout that it was evaluated against.
+type JobQueue = job_queue::JobQueue<(PendingRead, Arc<Layout>)>;
 
 #[derive(Default)]
 pub(super) struct ReadQueue {
@@ -332,6 +319,7 @@ impl ReadQueue {
     }
 
     pub fn start_due_jobs(&mut self, context: &mut Context) {
+        let max_lookup_count = self.lookups.take_lookup_limit();
         if self.pending_count == 0 {
             return;
         }
@@ -339,7 +327,7 @@ impl ReadQueue {
             let reads = self.delayed.drain(..);
             self.ready.extend(reads.map(|read| PendingRead { started_at: context.timers.get_time(), ..read }));
         }
-        self.start_read_jobs(context, ReadClass::Lookup, LOOKUP_THREAD_COUNT);
+        self.start_read_jobs(context, ReadClass::Lookup, max_lookup_count);
         self.start_read_jobs(context, ReadClass::Other, MAX_RUNNING_READ_COUNT);
         self.start_read_jobs(context, ReadClass::History, MAX_RUNNING_HISTORY_COUNT);
     }
@@ -358,7 +346,7 @@ impl ReadQueue {
 
     pub fn complete_job(&mut self, context: &mut Context, repair: &RepairManager, completion: ReadCompletion) {
         let ReadCompletion { mut read, layout, result } = completion;
-        self.get_job_queue(read.request.get_class()).running_count -= 1;
+        self.get_job_queue(read.request.get_class()).record_completion();
         let group_id = read.group_id;
         // With another layout, a failure may only mean that a replaced file has been deleted.
         let is_current = context.get_log(group_id).is_some_and(|log| Arc::ptr_eq(&log.stored.layout, &layout));
