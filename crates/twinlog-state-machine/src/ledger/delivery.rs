@@ -175,6 +175,9 @@ pub struct Acknowledgement {
     pub first_sequence: u64,
     pub(super) credit_count: usize,
     pub(super) received: ChannelPosition,
+    /// The credit before the delivery, if the destination has looked that up and all credits were new. It saves the source
+    /// the lookup for the copies of its debits (X20), and needs format version 7.
+    pub(super) previous_position: Option<ChannelPosition>,
     /// At least that of the entry which has logged `received`.
     pub(super) logical_time: u64,
     /// The rejections among the credits of the delivery, by ascending sequence.
@@ -198,7 +201,8 @@ impl Acknowledgement {
             u8::from(self.has_two_copies)
                 | u8::from(self.is_match) << 1
                 | u8::from(self.is_leader_confirmed) << 2
-                | u8::from(self.relies_on_tail) << 3,
+                | u8::from(self.relies_on_tail) << 3
+                | u8::from(self.previous_position.is_some()) << 4,
         );
         put_varint(output, self.generation);
         put_varint(output, self.term);
@@ -206,6 +210,7 @@ impl Acknowledgement {
         put_varint(output, self.first_sequence);
         put_varint(output, self.credit_count as u64);
         self.received.encode(output);
+        self.previous_position.iter().for_each(|position| position.encode(output));
         put_varint(output, self.logical_time);
         put_varint(output, self.rejections.len() as u64);
         for (sequence, rejection) in &self.rejections {
@@ -227,6 +232,7 @@ impl Acknowledgement {
             first_sequence: decoder.read_varint()?,
             credit_count: decoder.read_varint()? as usize,
             received: ChannelPosition::decode(decoder)?,
+            previous_position: (flags & 16 != 0).then(|| ChannelPosition::decode(decoder)).transpose()?,
             logical_time: decoder.read_varint()?,
             rejections: (0..decoder.read_varint()?)
                 .map(|_| Ok((decoder.read_varint()?, Rejection { is_in_doubt: decoder.read_u8()? != 0 })))

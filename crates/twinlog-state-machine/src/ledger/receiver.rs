@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
+use twinlog_core::StoredVersion;
 use twinlog_proto::limits::{MAX_APPEND_BYTES, MAX_APPEND_RECORDS};
 use twinlog_proto::v1 as api;
 
@@ -219,7 +220,16 @@ impl CreditReceiver {
                 RecentChannel { received, in_doubt_until, logical_time: delivery.last_logical_time, is_used: true };
             self.log_position(transaction, source_group, channel);
         }
+        // After a forced recovery, a restore or the loss of a row, only the source's own row names its previous debit.
+        let is_previous_debit = delivery.relies_on_tail
+            && first_new_index == 0
+            && in_doubt_until.is_none()
+            && self.trusts_predecessors(delivery)
+            && old_position != ChannelPosition::LOST
+            && old_position.generation.max(1) == delivery.source_generation;
+        let has_version_7 = transaction.header.format_version >= StoredVersion::V7;
         Acknowledgement {
+            previous_position: Some(old_position).filter(|_| is_previous_debit && has_version_7),
             predecessor: delivery.predecessor,
             first_sequence: delivery.get_first_position().sequence,
             credit_count: delivery.credit_count,

@@ -18,6 +18,8 @@ use crate::{AppliedState, ChannelPosition, CreditOrigin, CreditRef, LedgerState,
 
 /// The most settled positions in one lookup.
 const MAX_LOOKUP_COUNT: usize = 64;
+/// With more unlogged settlements, a search for those of one channel costs more than the lookup that it can save.
+const MAX_SEARCHED_SETTLEMENT_COUNT: usize = 512;
 
 /// A channel has at most one delivery of each kind in progress, besides one of [`DeliveryPriority::Low`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -325,10 +327,16 @@ impl CreditSender {
             false => get_credit(ledger, last_sequence).get_position(),
         };
         channel.acknowledged = Some(position);
-        self.settlements.push((destination_group, position, channel.pending_sequences[0]));
         if acknowledgement.relies_on_tail {
-            self.copy_predecessors.entry(destination_group).or_default();
+            // The copies start at the channel's first credit in the outbox, which an unlogged settlement may still cover.
+            let starts_outbox = |_: &_| {
+                self.settlements.len() <= MAX_SEARCHED_SETTLEMENT_COUNT
+                    && self.settlements.iter().all(|(group, ..)| *group != destination_group)
+            };
+            let find_predecessor = || acknowledgement.previous_position.filter(starts_outbox);
+            self.copy_predecessors.entry(destination_group).or_insert_with(find_predecessor);
         }
+        self.settlements.push((destination_group, position, channel.pending_sequences[0]));
         for sequence in channel.pending_sequences.drain(..credit_count) {
             let index = acknowledgement.rejections.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
             let rejection = index.ok().map(|index| acknowledgement.rejections[index].1);

@@ -1,4 +1,5 @@
 mod channel_model;
+mod debit_copies;
 
 use std::time::Duration;
 
@@ -176,6 +177,8 @@ struct TestLog {
     queried_keys: Vec<RowKey>,
     is_loss_repairable: bool,
     last_command: Bytes,
+    /// The default is version 5.
+    format_version: Option<StoredVersion>,
 }
 
 impl LogView for TestLog {
@@ -210,8 +213,8 @@ impl TestLog {
         if !self.is_loss_repairable {
             rows.declare_loss_final();
         }
-        let mut transaction =
-            Transaction::new(0, &self.state, &rows, CommandHeader::new(StoredVersion::V5, timestamp_ms));
+        let header = CommandHeader::new(self.format_version.unwrap_or(StoredVersion::V5), timestamp_ms);
+        let mut transaction = Transaction::new(0, &self.state, &rows, header);
         fill_transaction(&mut transaction);
         if let Some(command) = transaction.into_command(&mut CommandEncoder::default()) {
             self.state.apply(LogIndex(1), &Command::verify(&command).unwrap());
@@ -421,6 +424,7 @@ impl TestSource {
             first_sequence: delivery.get_first_position().sequence,
             credit_count: delivery.credit_count,
             received,
+            previous_position: None,
             logical_time: 0,
             rejections: Vec::new(),
             has_two_copies,
