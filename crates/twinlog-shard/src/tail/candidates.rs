@@ -24,6 +24,8 @@ const MAX_RETIRED_COUNT: usize = 2;
 const ACKNOWLEDGEMENT_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(1600));
 /// The timeout grows by this many round trips of a slow witness, whose queue the fences of a replacement would lengthen.
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
+/// It also grows by this many of the leader's own flushes. A holder on an equally slow disk may have just started another flush.
+const FLUSHES_PER_TIMEOUT: u32 = 2;
 /// Each change of holder costs a fence per group, so a holder that has failed is not chosen again at once.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(64));
 /// Credits wait while the nodes of the other rack are excluded. A slow one also stays unusable until it has answered.
@@ -215,7 +217,7 @@ impl HolderCandidates {
         &mut self,
         now: MonotonicTime,
         (peers, slowness): (&PeerTable, &SlownessMonitor),
-        durable_sequence: WriteSequence,
+        (durable_sequence, flush_duration): (WriteSequence, Duration),
         is_witness_available: bool,
         witness_round_trip: Duration,
         config: &ShardConfig,
@@ -224,7 +226,8 @@ impl HolderCandidates {
             self.timeout_count = 0;
         }
         let timeout = ACKNOWLEDGEMENT_TIMEOUT.with_failure_count(self.timeout_count.saturating_add(1)).get_delay()
-            + witness_round_trip * ROUND_TRIPS_PER_TIMEOUT;
+            + witness_round_trip * ROUND_TRIPS_PER_TIMEOUT
+            + flush_duration * FLUSHES_PER_TIMEOUT;
         let mut remote_holders = SmallVec::<[ProcessId; 3]>::new();
         for candidate in self.candidates.iter_mut().filter(|candidate| self.needs_other_rack || !candidate.is_remote) {
             let previous_process = candidate.serving_process;

@@ -246,9 +246,10 @@ impl TailHost {
         // The first call to a witness that has become slow times out early.
         let is_witness_available =
             guard.get_store_loss().is_none() && io.witness.get_rollback_driver().count_unanswered_calls() <= 1;
-        let (durable_sequence, round_trip) = (io.storage.get_durable_sequence(), guard.get_slow_round_trip());
+        let last_flush = (io.storage.get_durable_sequence(), io.storage.get_last_flush_duration());
+        let round_trip = guard.get_slow_round_trip();
         let peers = (&*io.peers, io.slowness);
-        self.candidates.update_choice(io.now, peers, durable_sequence, is_witness_available, round_trip, io.config)
+        self.candidates.update_choice(io.now, peers, last_flush, is_witness_available, round_trip, io.config)
     }
 
     /// Returns whether [`Self::scan_links`] is due, and schedules the next.
