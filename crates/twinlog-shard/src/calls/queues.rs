@@ -180,6 +180,11 @@ impl RequestQueues {
         callers.map(|caller| caller.arrived_at).min()
     }
 
+    /// Returns when the first write that waits for its commit was logged.
+    pub fn find_oldest_logging_time(&self) -> Option<MonotonicTime> {
+        self.awaiting_commit.front().map(|pending| pending.logged_at)
+    }
+
     pub fn queue_for_leader(&mut self, call: Call) {
         self.awaiting_leader.push_back(call);
     }

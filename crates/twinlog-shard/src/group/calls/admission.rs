@@ -1,4 +1,4 @@
-//! Limits the memory that the calls of stalled groups hold.
+//! Limits the memory that the calls of stalled groups hold, and refuses the appends that would time out in their logs.
 
 use std::time::Duration;
 
@@ -30,11 +30,23 @@ impl Group {
         {
             return Ok(());
         }
-        context.counters.overloaded_calls += 1;
         let cause = "has too many calls that wait for its disk, a peer or the witness store, among them those of";
+        Err(self.create_stall_error(context, caller, cause))
+    }
+
+    /// Fails if an append of `caller` would time out after its logging, which would leave its outcome unknown.
+    pub(super) fn check_commit_delay(&self, context: &mut ShardContext, caller: Caller) -> Result<(), api::Error> {
+        if self.would_commit_after(context, caller.deadline) {
+            return Err(self.create_stall_error(context, caller, "commits too slowly for the call's timeout in"));
+        }
+        Ok(())
+    }
+
+    fn create_stall_error(&self, context: &mut ShardContext, caller: Caller, cause: &str) -> api::Error {
+        context.counters.overloaded_calls += 1;
         // A forwarding node looks for a successor only after UNAVAILABLE.
         let code = if caller.is_redirectable { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
-        Err(self.create_leader_error(context, code, cause))
+        self.create_leader_error(context, code, cause)
     }
 
     fn is_stalled(&self, context: &ShardContext) -> bool {

@@ -51,6 +51,9 @@ impl Group {
             let error = api::Error::not_applied(ErrorCode::Overloaded, message);
             return context.refuse_call(caller, error.with_header(self.create_header(context)));
         }
+        if let Err(error) = self.check_commit_delay(context, caller) {
+            return context.refuse_call(caller, error);
+        }
         match self.decide_append(context, &append.call.request, &mut append.reads) {
             Ok((command, reply)) => {
                 let index = self.append_command(context, command);

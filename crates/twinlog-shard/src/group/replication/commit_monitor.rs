@@ -1,4 +1,5 @@
-//! Notices a leader that cannot commit, whatever the cause, so that its status does not claim a healthy group.
+//! Notices a leader that cannot commit, whatever the cause, so that its status does not claim a healthy group, and it logs no
+//! append that would time out.
 
 use std::time::Duration;
 
@@ -9,6 +10,9 @@ use crate::group::Group;
 
 /// A call with the default timeout fails during a stall of this length.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(5);
+/// An append is logged only if its remaining time is this many times as long as its group has gone without a commit. It must
+/// outlast the flush in progress, and then its own.
+const STALLS_PER_TIMEOUT: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct CommitMonitor {
@@ -16,6 +20,8 @@ pub(crate) struct CommitMonitor {
     waiting: Option<(LogIndex, MonotonicTime)>,
     /// Takes the place of `waiting` while the entries wait only for the witness store.
     waiting_for_store: Option<(LogIndex, MonotonicTime)>,
+    /// The end of the last election, fence or move.
+    serving_since: Option<MonotonicTime>,
 }
 
 impl Group {
@@ -30,12 +36,29 @@ impl Group {
         let monitor = &mut self.commit_monitor;
         monitor.waiting = update_wait(monitor.waiting, !is_waiting_for_store);
         monitor.waiting_for_store = update_wait(monitor.waiting_for_store, is_waiting_for_store);
+        let is_serving = matches!(self.replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo));
+        monitor.serving_since = is_serving.then(|| monitor.serving_since.unwrap_or(now));
     }
 
     /// Flushed solo entries wait for the witness store. That time is no stall of a disk or of the peer.
     fn is_waiting_for_store(&self) -> bool {
         self.replica.get_unrecorded_position().or(self.replica.get_unprobed_position()).is_some()
             && !self.replica.has_pending_writes()
+    }
+
+    /// Returns whether an entry that is logged now would probably commit after `deadline`, because of a disk, the peer or the
+    /// holder. A delay below `fence_timeout` predicts nothing, and neither does one before the last fence.
+    pub fn would_commit_after(&self, context: &ShardContext, deadline: MonotonicTime) -> bool {
+        let (now, monitor) = (context.now.monotonic, &self.commit_monitor);
+        let Some(((observed_index, since), serving_since)) = monitor.waiting.zip(monitor.serving_since) else {
+            return false;
+        };
+        let is_too_long = |start_time: MonotonicTime, factor| {
+            let delay = now.duration_since(start_time.max(serving_since));
+            delay >= context.config.fence_timeout && now + delay * factor >= deadline
+        };
+        (observed_index == self.replica.get_commit_index() && is_too_long(since, STALLS_PER_TIMEOUT))
+            || self.calls.find_oldest_logging_time().is_some_and(|time| is_too_long(time, 1))
     }
 
     /// Returns whether this paired leader has had an uncommitted entry, and no commit, since `start_time`.
