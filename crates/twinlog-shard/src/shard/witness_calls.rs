@@ -71,7 +71,9 @@ impl Shard {
         self.context.stages.slow_writes.set_current_input(CommitInput::WitnessReply);
         for (handle, position) in positions {
             if let Some(group) = self.groups.get_by_handle(handle) {
-                group.step_replica(&mut self.context, |replica, step_context| confirm(replica, step_context, position));
+                group.confirm_entries(&mut self.context, |replica, step_context| {
+                    confirm(replica, step_context, position)
+                });
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Loads the parts of a ledger into the CPU's cache. Each step needs the memory of the one before.
 
-use twinlog_consensus::{GroupId, prefetch_value};
+use twinlog_consensus::{GroupId, MonotonicTime, prefetch_value};
 use twinlog_state_machine::Delivery;
 
 use crate::group::Group;
@@ -51,7 +51,8 @@ impl Group {
         self.ledger.as_ref().inspect(|ledger| ledger.prefetch_inbox_channel());
     }
 
-    pub fn iterate_inbox(&self) -> impl Iterator<Item = &Delivery> {
-        self.ledger.iter().flat_map(|ledger| ledger.iterate_inbox())
+    /// Iterates over the deliveries whose keys the next step may look up.
+    pub fn iterate_inbox(&self, now: MonotonicTime) -> impl Iterator<Item = &Delivery> {
+        self.ledger.iter().filter(move |ledger| ledger.may_log_inbox(now)).flat_map(|ledger| ledger.iterate_inbox())
     }
 }

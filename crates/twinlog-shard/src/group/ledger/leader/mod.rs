@@ -123,7 +123,9 @@ impl LedgerLeader {
     /// Does the work that new deliveries, commits and copies allow.
     #[inline]
     pub(super) fn advance_ledger(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
-        self.apply_due_deliveries(log)?;
+        if self.entry_sharing.poll_inbox(log.get_now(), log.get_last_index()) {
+            self.apply_deliveries(log)?;
+        }
         if self.entry_sharing.has_new_entry(log.get_last_index())
             && self.timer_due_at.take_if(|due_at| *due_at <= log.get_now() + MAX_TIMER_ADVANCE).is_some()
         {

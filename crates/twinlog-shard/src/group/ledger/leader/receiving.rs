@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::task::Poll;
 
-use twinlog_consensus::{GroupId, LogIndex, NodeId, ReadRound, prefetch_front};
+use twinlog_consensus::{GroupId, LogIndex, MonotonicTime, NodeId, ReadRound, prefetch_front};
 use twinlog_proto::v1::ClusterMetadata;
 use twinlog_state_machine::{Acknowledgement, CreditReceiver, Delivery, DeliveryPriority, Rows};
 
-use super::entry_sharing::InboxSchedule;
 use super::{FlushMode, LeaderLog, LedgerLeader};
 use crate::calls::EntryLocation;
+use crate::channels::NodeChannels;
 use crate::channels::message::{DeliveryReply, ReplyAddress};
 
 /// Deliveries are rejected while this many bytes of them wait for the disk.
@@ -136,17 +136,16 @@ impl LedgerLeader {
         self.acknowledgements.shrink_to(4);
     }
 
-    /// Calls [`Self::apply_deliveries`], unless the inbox may still wait for another entry.
-    pub(super) fn apply_due_deliveries(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
-        let can_wait = (1..MAX_DELAYED_BYTES).contains(&self.inbox.byte_count)
-            && !self.inbox.has_urgent_delivery(self.inbox.deliveries.len());
-        let group_id = log.get_group_id();
-        match self.entry_sharing.poll_inbox(log.get_now(), log.get_last_index(), can_wait) {
-            InboxSchedule::Now => self.apply_deliveries(log)?,
-            InboxSchedule::StartWait(due_at) => log.get_channels().add_waiting_inbox(due_at, group_id),
-            InboxSchedule::ContinueWait => {}
-        }
-        Some(())
+    /// Returns whether the inbox waits for another entry after a new delivery. The node then makes the group ready later.
+    pub(in crate::group::ledger) fn delay_inbox(&mut self, now: MonotonicTime, channels: &mut NodeChannels) -> bool {
+        let can_wait =
+            self.inbox.byte_count < MAX_DELAYED_BYTES && !self.inbox.has_urgent_delivery(self.inbox.deliveries.len());
+        self.entry_sharing.delay_inbox(now, can_wait, || channels.add_waiting_inbox(now, self.handle.group_id))
+    }
+
+    /// Returns whether a step at `now` may look up the keys of the inbox.
+    pub(in crate::group::ledger) fn may_log_inbox(&self, now: MonotonicTime) -> bool {
+        self.entry_sharing.may_log_inbox(now) && !self.inbox_lookup.is_waiting()
     }
 
     /// Logs or rejects the deliveries of the inbox, until a batch waits for a disk read.
