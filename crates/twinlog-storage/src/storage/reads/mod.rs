@@ -29,8 +29,8 @@ use crate::disk::layout::Layout;
 use crate::disk::layout::losses::LostOffsets;
 use crate::disk::{Disk, ReadErrorKind, ReadFailure};
 use crate::{
-    Event, HistoryQuery, JobClass, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth,
-    StartTime, StorageError, WriteSequence,
+    Event, HistoryQuery, JobClass, Lookup, ReadId, RecordLimits, RecordPage, ReplicaHealth, StartTime, StorageError,
+    WriteSequence,
 };
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
