@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
+use object_store::GetRange;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::checksum::{encode_document, verify_checksum};
-use crate::data_file::{DataFile, decode_manifest, encode_data_file, encode_manifest};
+use crate::data_file::{DataFile, decode_footer, decode_manifest, encode_data_file, encode_manifest, get_footer_bytes};
 use crate::documents::{read_document, read_existing_mirrored_document, read_mirrored_document};
 use crate::item::{GroupItems, Item};
 use crate::manifest::{ChainKind, FileId, GroupManifest, Manifest};
@@ -24,6 +25,7 @@ pub(crate) const PRUNE_MARKER_NAME: &str = "pruned.json";
 /// More unreadable files than this in one search count as a failure of the store.
 pub(crate) const MAX_SKIPPED_FILE_COUNT: usize = 16;
 const MAX_INLINE_BYTES: usize = 256 << 10;
+const USUAL_FOOTER_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
@@ -284,18 +286,19 @@ impl Chain {
         Ok(is_corrupt.then_some((head.last_file, head.last_file_checksum)))
     }
 
-    /// Returns the numbers up to that in the head whose files are neither listed nor pruned.
-    pub async fn list_unlisted_files(&self) -> Result<BTreeSet<u64>> {
+    /// Returns the numbers from `first_file` up to that in the head whose files are neither listed nor pruned.
+    pub async fn list_unlisted_files(&self, first_file: u64) -> Result<BTreeSet<u64>> {
         let last_file = self.read_head().await?.last_file;
-        let mut listed_flags = vec![false; last_file as usize + 1];
+        let mut listed_flags = vec![false; (last_file + 1).saturating_sub(first_file) as usize];
         let mark_file = |name: &str| {
             let number = name.strip_suffix(".parquet").and_then(|digits| digits.parse().ok());
-            let number = number.filter(|number| *number <= last_file && format_file_name(*number) == name);
-            number.into_iter().for_each(|number| listed_flags[number as usize] = true);
+            let number =
+                number.filter(|number| (first_file..=last_file).contains(number) && format_file_name(*number) == name);
+            number.into_iter().for_each(|number| listed_flags[(number - first_file) as usize] = true);
         };
-        self.store.list_objects(&self.get_directory(), mark_file).await?;
-        let numbers = self.read_first_needed_file().await?..=last_file;
-        Ok(numbers.filter(|number| !listed_flags[*number as usize]).collect())
+        self.store.list_objects(&self.get_directory(), &format_file_name(first_file - 1), mark_file).await?;
+        let numbers = self.read_first_needed_file().await?.max(first_file)..=last_file;
+        Ok(numbers.filter(|number| !listed_flags[(number - first_file) as usize]).collect())
     }
 
     pub async fn has_file(&self, number: u64) -> Result<bool> {
@@ -318,6 +321,28 @@ impl Chain {
         self.find_file(number).await?.ok_or_else(|| anyhow!("{} is missing", self.get_file_url(number)))
     }
 
+    /// Returns the manifest of the file `number`. It reads only the footer if that is intact, so the rest may be corrupt.
+    pub async fn read_manifest(&self, number: u64) -> Result<Manifest> {
+        let name = self.get_file_name(number);
+        let read_suffix = async |byte_count: usize| {
+            self.store
+                .read_range(&name, Some(GetRange::Suffix(byte_count as u64)))
+                .await
+                .ok()
+                .flatten()
+                .unwrap_or_default()
+        };
+        let mut suffix = read_suffix(USUAL_FOOTER_BYTES).await;
+        if let Some(byte_count) = get_footer_bytes(&suffix).filter(|byte_count| *byte_count > suffix.len()) {
+            suffix = read_suffix(byte_count).await;
+        }
+        match decode_footer(&suffix) {
+            Some(manifest) => self.check_identity(number, &manifest).map(|()| manifest),
+            // This also names what is wrong with the file.
+            None => Ok(self.read_file(number).await?.manifest),
+        }
+    }
+
     /// Returns the file `number` and its items.
     pub async fn read_items(&self, number: u64) -> Result<(DataFile, GroupItems)> {
         self.read_group_items(number, 0..u32::MAX).await
@@ -336,15 +361,20 @@ impl Chain {
         let url = self.get_file_url(number);
         let file = run_computation(contents.len(), || DataFile::open(contents))
             .await?
-            .with_context(|| CorruptFileError { url: url.clone() })?;
-        let Manifest { backup_id, file_id, first_group, groups, .. } = &file.manifest;
+            .with_context(|| CorruptFileError { url })?;
+        self.check_identity(number, &file.manifest).map(|()| Some(file))
+    }
+
+    /// Fails unless `manifest` is that of the file `number`.
+    fn check_identity(&self, number: u64, manifest: &Manifest) -> Result<()> {
+        let (url, Manifest { backup_id, file_id, first_group, groups, .. }) = (self.get_file_url(number), manifest);
         ensure!(*backup_id == self.backup_id, "{url} belongs to backup {backup_id}, not to {}", self.backup_id);
         if *file_id != (FileId { kind: self.kind, partition: self.partition, number }) {
             let chain = Self { kind: file_id.kind, partition: file_id.partition, ..self.clone() };
             return Err(anyhow!("{url} has the contents of {}", chain.get_file_name(file_id.number)));
         }
         ensure!((*first_group, groups.len()) == (self.groups.start, self.groups.len()), "{url} has other groups");
-        Ok(Some(file))
+        Ok(())
     }
 
     /// Returns the state after the new file and its size, or `None` if its number is in use.

@@ -138,8 +138,8 @@ async fn search_readable_files(
         let Some(number) = (guess..high).chain((low..guess).rev()).find(|number| !errors.contains_key(number)) else {
             return Ok((high, errors.remove(&high.wrapping_sub(1))));
         };
-        match chain.read_file(number).await {
-            Ok(file) if is_reached(&file.manifest) => high = number,
+        match chain.read_manifest(number).await {
+            Ok(manifest) if is_reached(&manifest) => high = number,
             Ok(_) => low = number + 1,
             Err(error) if errors.len() == MAX_SKIPPED_FILE_COUNT => return Err(error),
             Err(error) => drop(errors.insert(number, error)),
@@ -208,7 +208,7 @@ impl Backup {
         {
             return Err(error);
         }
-        let last_file = chain.read_file(last).await?;
+        let last_manifest = chain.read_manifest(last).await?;
         for (group, plan) in &mut groups {
             let get_total_bytes = |manifest| plan.find_series(manifest, *group).map_or(0, |series| series.byte_count);
             let skipped_bytes = first_file.as_ref().map_or(0, |(file, items)| {
@@ -216,7 +216,7 @@ impl Backup {
                 get_total_bytes(&file.manifest).saturating_sub(file_bytes as u64)
             });
             let base_bytes = plan.base.map_or(0, |base| base.byte_count);
-            plan.byte_count = base_bytes + get_total_bytes(&last_file.manifest) - skipped_bytes;
+            plan.byte_count = base_bytes + get_total_bytes(&last_manifest) - skipped_bytes;
         }
         files.extend((first..=last).map(|number| FileId { kind: ChainKind::Log, partition, number }));
         Ok(PartitionPlan { logical_time, group_count: groups.len(), groups, files })

@@ -1,14 +1,16 @@
 //! Deletes the files that only older snapshots need.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::catalog::{Backup, Catalog, format_logical_time};
+use crate::catalog::{Backup, Catalog, PartitionState, format_logical_time};
 use crate::chain::{PRUNE_MARKER_NAME, PruneMarker, PrunedChain};
 use crate::documents::{repair_mirrored_document, write_mirrored_document};
 use crate::manifest::{ChainKind, Manifest};
-use crate::plan::{GroupPlan, search_files};
+use crate::plan::{GroupPlan, RestorePlan, search_files};
 use crate::verification::ProgressCallback;
 
 const CONCURRENT_DELETION_COUNT: usize = 32;
@@ -24,7 +26,7 @@ pub struct PruneSummary {
 }
 
 impl Backup {
-    /// Keeps every snapshot from `logical_time` on. Deletes nothing unless the files of the first one pass their check.
+    /// Keeps every snapshot from `logical_time` on. Deletes nothing unless the new files of the first one pass their check.
     pub async fn prune_files(&self, logical_time: u64, progress: ProgressCallback<'_>) -> Result<PruneSummary> {
         let catalog = self.load_catalog().await?;
         let logical_time = self.resolve_idle_time(&catalog, logical_time).await?;
@@ -35,7 +37,9 @@ impl Backup {
         let (mut marker, mut deletions) = (catalog.pruned.clone(), Vec::new());
         let (has_archive, mut unarchived_file_count) = (self.has_archive().await?, 0);
         for partition in 0..self.count_partitions() {
-            for (kind, mut first_needed_file) in self.find_first_needed_files(&catalog, partition, logical_time).await?
+            for (kind, mut first_needed_file) in self
+                .find_first_needed_files(&catalog.partitions[partition as usize], &catalog.pruned, logical_time)
+                .await?
             {
                 let chain = self.get_chain(kind, partition);
                 let previous = marker.get_chain(&chain);
@@ -56,7 +60,7 @@ impl Backup {
             repair_mirrored_document::<PruneMarker>(&self.store, PRUNE_MARKER_NAME).await;
             return Ok(PruneSummary { deleted_file_count, unarchived_file_count, keeps_versions: false });
         }
-        self.verify_plan(&self.select_files(&catalog, Some(logical_time)).await?, progress).await?;
+        self.verify_plan(&self.select_unchecked_files(&catalog, logical_time).await?, progress).await?;
         let is_unchanged =
             PruneMarker::read_from(&self.store).await?.first_logical_time == catalog.pruned.first_logical_time;
         ensure!(is_unchanged, "another process has pruned the backup meanwhile");
@@ -75,13 +79,31 @@ impl Backup {
         Ok(PruneSummary { deleted_file_count, unarchived_file_count, keeps_versions })
     }
 
-    async fn find_first_needed_files(
+    /// Returns the plan of the snapshot at `logical_time`, without the log files that the first snapshot of the last prune
+    /// needs too. All snapshots in between need those, so if one is damaged, this prune deletes none that could be restored.
+    async fn select_unchecked_files(&self, catalog: &Catalog, logical_time: u64) -> Result<RestorePlan> {
+        let (mut plan, checked_time) =
+            (self.select_files(catalog, Some(logical_time)).await?, catalog.pruned.first_logical_time);
+        if (1..=logical_time).contains(&checked_time)
+            && let Ok(checked_plan) = self.select_files(catalog, Some(checked_time)).await
+        {
+            for (partition, checked_partition) in plan.partitions.iter_mut().zip(checked_plan.partitions) {
+                let checked_files = BTreeSet::from_iter(checked_partition.files);
+                // An earlier base can replace a damaged one.
+                partition.files.retain(|file_id| file_id.kind == ChainKind::Base || !checked_files.contains(file_id));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Returns the first file of each chain of a partition that a snapshot from `logical_time` on needs.
+    pub(crate) async fn find_first_needed_files(
         &self,
-        catalog: &Catalog,
-        partition: u32,
+        state: &PartitionState,
+        pruned: &PruneMarker,
         logical_time: u64,
     ) -> Result<[(ChainKind, u64); 2]> {
-        let (state, mut plans) = (&catalog.partitions[partition as usize], Vec::new());
+        let (partition, mut plans) = (state.log.manifest.file_id.partition, Vec::new());
         for (group, series, bases) in state.iterate_groups() {
             plans.extend(series.iter().filter_map(|series| {
                 let first_time = logical_time.max(*series.get_restorable_times(bases)?.start());
@@ -94,7 +116,7 @@ impl Backup {
         let bases = plans.iter().filter_map(|(_, plan)| plan.base).chain(later_bases.copied()).chain(pending_bases);
         let first_base_file = bases.map(|base| base.first_file).fold(state.bases.get_file_number(), u64::min);
         let chain = self.get_chain(ChainKind::Log, partition);
-        let numbers = catalog.pruned.get_chain(&chain).first_needed_file..=state.log.get_file_number();
+        let numbers = pruned.get_chain(&chain).first_needed_file..=state.log.get_file_number();
         let has_started = |manifest: &Manifest| plans.iter().any(|(group, plan)| plan.has_started(manifest, *group));
         // If the last file becomes corrupt, a copier continues from the one before it.
         let first_log_file =

@@ -273,7 +273,7 @@ impl GroupArchive {
     }
 
     async fn read_bytes(&self, file_name: &str, range: Range<u64>) -> Result<Bytes> {
-        let contents = self.store.read_range(&self.get_object_name(file_name), Some(range.clone())).await?;
+        let contents = self.store.read_range(&self.get_object_name(file_name), Some(range.clone().into())).await?;
         let contents = contents.with_context(|| format!("{} is missing", self.get_url(file_name)))?;
         ensure!(contents.len() as u64 == range.end - range.start, "{} is truncated", self.get_url(file_name));
         Ok(contents)

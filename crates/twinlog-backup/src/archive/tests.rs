@@ -99,7 +99,7 @@ impl TestLog {
         let mut names = Vec::new();
         self.backup
             .store
-            .list_objects("archive/0000", |name| names.push(format!("archive/0000/{name}")))
+            .list_objects("archive/0000", "0", |name| names.push(format!("archive/0000/{name}")))
             .await
             .unwrap();
         names.retain(|name| name.ends_with(suffix));

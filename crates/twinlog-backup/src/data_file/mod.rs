@@ -12,13 +12,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::writer::ColumnCloseResult;
-use parquet::file::metadata::{KeyValue, RowGroupMetaData};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, KeyValue, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use prost::Message;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::rows::{RowGroupBuilder, SCHEMA};
 use crate::checksum::{CHECKSUM_PLACEHOLDER, compute_checksum, set_checksum, verify_checksum};
@@ -29,6 +31,8 @@ use crate::manifest::{GroupManifest, Manifest};
 const MANIFEST_KEY: &str = "twinlog.manifest_2";
 const FIRST_VERSION_MANIFEST_KEY: &str = "twinlog.manifest";
 const EXTENSION_KEY: &str = "twinlog.manifest_extension";
+/// That of the texts of the manifest and its extension, for a reader of only the footer. Release 0.6 does not write it.
+const MANIFEST_CHECKSUM_KEY: &str = "twinlog.manifest_checksum";
 const CHECKSUM_KEY: &str = "twinlog.checksum";
 /// A row group ends after this many bytes of items. A query for one group skips those of other groups.
 const ROW_GROUP_BYTES: usize = 2 << 20;
@@ -48,10 +52,7 @@ impl DataFile {
     pub fn open(contents: Bytes) -> Result<Self> {
         let (checksum, byte_count) = (verify_checksum(&contents)?, contents.len() as u64);
         let reader = SerializedFileReader::new(contents)?;
-        let read_value = |key| {
-            let mut pairs = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-            pairs.find(|pair| pair.key == key).and_then(|pair| pair.value.as_deref())
-        };
+        let read_value = |key| find_footer_value(reader.metadata(), key);
         let has_first_version = read_value(FIRST_VERSION_MANIFEST_KEY).is_some();
         let text = read_value(FIRST_VERSION_MANIFEST_KEY).or(read_value(MANIFEST_KEY));
         let manifest = decode_manifest(
@@ -88,6 +89,29 @@ impl DataFile {
         }
         Ok(items)
     }
+}
+
+fn find_footer_value<'a>(metadata: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
+    metadata.file_metadata().key_value_metadata()?.iter().find(|pair| pair.key == key)?.value.as_deref()
+}
+
+fn compute_manifest_checksum(text: &str, extension_text: &str) -> String {
+    format!("{:016x}", xxh3_64(format!("{text} {extension_text}").as_bytes()))
+}
+
+/// Returns the size of the footer of a file that ends with `suffix`.
+pub(crate) fn get_footer_bytes(suffix: &[u8]) -> Option<usize> {
+    Some(FooterTail::try_new(suffix.last_chunk()?).ok()?.metadata_length() + FOOTER_SIZE)
+}
+
+/// Returns the manifest of a file that ends with `suffix`, if that has the whole footer, and a checksum that matches.
+pub(crate) fn decode_footer(suffix: &[u8]) -> Option<Manifest> {
+    let footer = suffix.get(suffix.len().checked_sub(get_footer_bytes(suffix)?)?..suffix.len() - FOOTER_SIZE)?;
+    let metadata = ParquetMetaDataReader::decode_metadata(footer).ok()?;
+    let [text, extension_text, checksum] =
+        [MANIFEST_KEY, EXTENSION_KEY, MANIFEST_CHECKSUM_KEY].map(|key| find_footer_value(&metadata, key));
+    let is_intact = checksum? == compute_manifest_checksum(text?, extension_text?);
+    is_intact.then(|| decode_manifest(text?, extension_text?).ok())?
 }
 
 /// Applies `convert` to consecutive chunks of `inputs` in parallel. A single input needs no thread.
@@ -191,6 +215,7 @@ fn create_writer(manifest: &Manifest, capacity: usize) -> Result<SerializedFileW
 fn create_properties(manifest: &Manifest) -> Result<WriterProperties> {
     let [text, extension_text] = encode_manifest(manifest)?;
     let pairs = vec![
+        KeyValue::new(MANIFEST_CHECKSUM_KEY.to_owned(), compute_manifest_checksum(&text, &extension_text)),
         KeyValue::new(MANIFEST_KEY.to_owned(), text),
         KeyValue::new(EXTENSION_KEY.to_owned(), extension_text),
         KeyValue::new(CHECKSUM_KEY.to_owned(), CHECKSUM_PLACEHOLDER.to_owned()),

@@ -2,7 +2,6 @@
 
 mod directory;
 
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +12,8 @@ use futures::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum, S3ConditionalPut};
 use object_store::local::LocalFileSystem;
 use object_store::{
-    ClientConfigKey, Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
-    path::Path,
+    ClientConfigKey, Error, GetOptions, GetRange, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
+    PutOptions, path::Path,
 };
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
@@ -113,7 +112,7 @@ impl BackupStore {
     }
 
     /// Like [`Self::read_object`], but returns only the bytes in any `range`.
-    pub(crate) async fn read_range(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+    pub(crate) async fn read_range(&self, name: &str, range: Option<GetRange>) -> Result<Option<Bytes>> {
         let read = async {
             let options = GetOptions::new().with_range(range);
             match limit_duration(self.objects.get_opts(&self.get_path(name), options)).await? {
@@ -143,10 +142,17 @@ impl BackupStore {
                 .is_ok_and(|result| result.is_ok_and(|object| object.version.is_some_and(|id| id != "null")))
     }
 
-    /// Visits the last components of the names in `directory_name`. A proxy's page counts as an empty listing.
-    pub(crate) async fn list_objects(&self, directory_name: &str, mut visit_name: impl FnMut(&str)) -> Result<()> {
+    /// Visits the last components of the names in `directory_name` that follow `after_name`. A proxy's page counts as an
+    /// empty listing.
+    pub(crate) async fn list_objects(
+        &self,
+        directory_name: &str,
+        after_name: &str,
+        mut visit_name: impl FnMut(&str),
+    ) -> Result<()> {
         let list = async {
-            let mut objects = self.objects.list(Some(&self.get_path(directory_name)));
+            let offset = self.get_path(&format!("{directory_name}/{after_name}"));
+            let mut objects = self.objects.list_with_offset(Some(&self.get_path(directory_name)), &offset);
             while let Some(object) = limit_duration(objects.try_next()).await?? {
                 object.location.filename().into_iter().for_each(&mut visit_name);
             }
