@@ -161,10 +161,12 @@ impl CreditSender {
         index: LogIndex,
         mut visit: impl FnMut(u32, DeliveryKind),
     ) {
-        if index < std::mem::replace(&mut self.protected_index, index) {
+        let previous_index = std::mem::replace(&mut self.protected_index, index);
+        if index < previous_index {
             self.sendable_end = 0;
         }
-        if self.sendable_end == self.next_sequence {
+        // A new credit is in an entry after `previous_index`.
+        if self.sendable_end == self.next_sequence || (index == previous_index && self.sendable_end > 0) {
             return;
         }
         for credit in ledger.iterate_credits_from(self.sendable_end).take_while(|credit| credit.index <= index) {
