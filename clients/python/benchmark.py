@@ -41,7 +41,7 @@ async def measure_payments(
     expected_counts = collections.Counter(accounts)
     # Otherwise a full collection would visit the benchmark's own lists, which takes tens of milliseconds.
     gc.freeze()
-    scheduled_time, start_cpu_s = time.monotonic(), time.thread_time()
+    scheduled_time, start_cpu_s, start_process_s = time.monotonic(), time.thread_time(), time.process_time()
     async with asyncio.TaskGroup() as tasks:
         for index, account in enumerate(accounts):
             scheduled_time += random.expovariate(rate)
@@ -63,6 +63,7 @@ async def measure_payments(
     while len(latencies_s) < payment_count:
         await asyncio.sleep(0.01)
     cpu_us = (time.thread_time() - start_cpu_s) / payment_count * 1e6
+    process_us = (time.process_time() - start_process_s) / payment_count * 1e6
     assert not errors, f"{len(errors)} payments have failed, the first with {errors[0]}"
     for account, count in expected_counts.items():
         expected_balance = -count if uses_transfers else count
@@ -71,7 +72,7 @@ async def measure_payments(
     percentiles = statistics.quantiles(latencies_s[rate * WARMUP_S :], n=100)
     latencies = f"p50 {percentiles[49] * 1000:.1f} ms, p99 {percentiles[98] * 1000:.1f} ms"
     kind = "transfers" if uses_transfers else "payments"
-    print(f"{rate} {kind}/s: {latencies}, {cpu_us:.1f} us of the interpreter's thread for each")
+    print(f"{rate} {kind}/s: {latencies}, {process_us:.1f} us of the process for each, {cpu_us:.1f} in the interpreter")
 
 
 if __name__ == "__main__":
