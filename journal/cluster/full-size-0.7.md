@@ -143,3 +143,7 @@ But 8% of the calls failed during that outage. The partition reached two leading
 Their groups rightly waited for them. Any outage that takes a rack's link 50 ms before its path to the witness does that.
 
 The run also showed [that lightly loaded nodes populate huge pages](../node/huge-pages.md#populating-ahead-of-use).
+
+## Settings of the relays, on 28 machines
+
+**Question.** Which number of relays, budget and spacing gives the shortest wait on each store, with real round trips? `measure_records` plays 300 leading nodes. The results are with [the relays](../witness/parallel-relay-reads.md).

@@ -33,6 +33,8 @@ with LocalCluster(2, 4) as cluster, Client.connect(cluster.endpoints) as client:
     names = (f"cafe-{index}" for index in itertools.count())
     shop_group = client.find_group("account/shop")
     other_merchant = next(name for name in names if client.find_group(f"account/{name}") != shop_group)
+    run_ledger("init")
+    run_ledger("open", "alice", "shop", other_merchant)
     run_ledger("transfer", "--id", "deposit-1", "--from", "external", "--to", "alice", "--amount", 400)
     wait_for_credits()
     for order, merchant in (17, "shop"), (18, "shop" if "--control" in sys.argv else other_merchant):

@@ -21,7 +21,7 @@ COLUMN_COUNT = math.isqrt(NODE_COUNT)
 RELAY_NODE_ID = 2 * (SOURCE_NODE_ID // 2 // COLUMN_COUNT * COLUMN_COUNT + DESTINATION_NODE_ID % COLUMN_COUNT)
 
 with FaultCluster(NODE_COUNT) as cluster:
-    cluster.start_cluster(NODE_COUNT)
+    cluster.start_cluster(NODE_COUNT, ["--leader-rack", "both"])
     stub = create_stubs(cluster)[SOURCE_NODE_ID]
     payer_group, payer_follower_id = find_group_led_by(stub, SOURCE_NODE_ID)
     payee_group, payee_follower_id = find_group_led_by(stub, DESTINATION_NODE_ID)

@@ -22,8 +22,7 @@ with StorageCluster() as cluster:
 
     cluster.stop_process("node-1")
     shutil.rmtree(cluster.get_data_directory(1))
-    [segment_path] = [path for path in cluster.list_data_files(0) if b"%08d" % (KEY_COUNT - 1) in path.read_bytes()]
-    segment_path.unlink()
+    cluster.find_segment(0, KEY_COUNT - 1).unlink()
     time.sleep(3)
     cluster.start_node(1)
     assert cluster.wait_until_paired(60), "the group is not paired 60 s after the loss"

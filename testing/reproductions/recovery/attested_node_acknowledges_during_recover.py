@@ -1,4 +1,4 @@
-# Expected failure: see journal/bugs/recovery/attested-node-keeps-acknowledging.md.
+# Expected failure: a race, in about five of six runs. See journal/bugs/recovery/attested-node-keeps-acknowledging.md.
 """A paused leader that is attested as stopped resumes during `recover`, and acknowledges beside the new generation.
 
 Steps, on 2 nodes with 1 group:

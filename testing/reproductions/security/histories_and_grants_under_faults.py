@@ -141,7 +141,23 @@ def read_log(group):
 
 
 def list_records(account):
-    return [record for record in logs[account[0]] if record.key == account[1]]
+    """Returns the account's records as a history has them: only a read adds the event of the payment."""
+    records = [copy.copy(record) for record in logs[account[0]] if record.key == account[1]]
+    for record in records:
+        record.ClearField("payment")
+    return records
+
+
+def hide_counterparties(record):
+    """Returns the record without the payees and the payer that the name `shop` may not read."""
+    record = copy.deepcopy(record)
+    for credit in [credit for credit in record.payment.credits if credit.key.startswith(b"secret")]:
+        record.payment.credits.remove(credit)
+    rows = [record, record.system.debit_copy.outbox, *(row for _, row in record.system.ListFields())]
+    for debit in [row.debit for row in rows if hasattr(row, "debit")]:
+        if debit.payer.startswith(b"secret"):
+            debit.ClearField("payer")
+    return record
 
 
 def check_restricted_streams(group, stub):
@@ -154,6 +170,7 @@ def check_restricted_streams(group, stub):
                 # Such a record, like the timer of a hold, names no key, so its writer needs `read` on all keys.
                 expected = copy.copy(expected)
                 expected.ClearField("writer")
+            expected = hide_counterparties(expected)
             is_redacted = record.redacted and record.offset == expected.offset
             is_correct = is_redacted if b"secret" in expected.SerializeToString() else record == expected
             check_promise("streamed record", is_correct and b"secret" not in record.SerializeToString(), record)

@@ -71,6 +71,10 @@ class StorageCluster(ProcessCluster):
     def list_data_files(self, node_id):
         return sorted(self.get_data_directory(node_id).glob("*.data"))
 
+    def find_segment(self, node_id, key_number):
+        """Returns the log's segment with that key of load_keys. The scan index copies balances into later files."""
+        return next(path for path in self.list_data_files(node_id) if b"%08d" % key_number in path.read_bytes())
+
     def read_log(self, node_id):
         return (self.directory / f"node-{node_id}.log").read_text(errors="replace")
 
