@@ -19,7 +19,7 @@ use tokio::{runtime::Runtime, sync::oneshot, task::JoinHandle};
 use twinlog_backup::{
     Backup, BackupStore, Cluster, CompactionSummary, Copier, CopierOptions, CopierStatus, CreationOptions, Part,
 };
-use twinlog_consensus::GroupId;
+use twinlog_consensus::{GroupId, Role};
 use twinlog_proto::v1::{
     ClusterMetadata, DeleteCursorRequest, Error, ErrorCode, call::Request, call_reply::Result as CallResult,
 };
@@ -105,6 +105,7 @@ pub(crate) struct SimulatedBackup {
     backup: Backup,
     cluster: Arc<SimulatedCluster>,
     options: CopierOptions,
+    skips_learners: bool,
     /// Those of `copiers`, which either share the groups or both copy all.
     parts: [Part; 2],
     copiers: [Option<JoinHandle<anyhow::Error>>; 2],
@@ -156,6 +157,7 @@ impl SimulatedBackup {
             backup,
             cluster,
             options,
+            skips_learners: false,
             parts,
             copiers,
             last_copier: None,
@@ -261,7 +263,11 @@ impl Simulation {
 
     fn send_backup_calls(&mut self, state: &mut SimulatedBackup) {
         for QueuedCall { group, attempt_count, request, sender } in state.queued_calls.try_iter() {
-            let node_ids = Vec::from_iter(self.get_metadata().groups[group as usize].list_node_ids());
+            let mut node_ids = Vec::from_iter(self.get_metadata().groups[group as usize].list_node_ids());
+            node_ids.sort_by_key(|node_id| {
+                let replica = self.get_replica(*node_id, group);
+                state.skips_learners && replica.is_none_or(|replica| replica.get_status().role == Role::Learner)
+            });
             let processes = node_ids.iter().filter_map(|node_id| self.get_process(*node_id));
             let ranges = processes.flat_map(|process| process.shard.get_storage().iterate_lost_ranges(GroupId(group)));
             for offsets in Vec::from_iter(ranges) {

@@ -25,6 +25,12 @@ impl Simulation {
         self.end_backup_faults()
     }
 
+    /// Makes the backup call a learner last, like a client that remembers the leader. A retry for each page of a group whose
+    /// primary is being rebuilt makes the backup slower than the load.
+    pub fn skip_learners_in_backup(&mut self) {
+        self.backup.as_mut().expect("the backup has started").skips_learners = true;
+    }
+
     /// Runs `twinlog backup run --once`. The first call creates the backup.
     pub fn run_backup_once(&mut self) -> Result<(), Violation> {
         if self.backup.is_none() {

@@ -172,6 +172,7 @@ fn replaced_node_stops_no_credit_snapshot_trim_or_backup() -> TestResult {
     rebuild.simulation.start_continuous_backup()?;
     rebuild.simulation.run_for(5 * SECOND)?;
     rebuild.replace_node()?;
+    rebuild.simulation.skip_learners_in_backup();
     // The groups whose moves have not started yet count as being rebuilt too.
     (0..2).try_for_each(|_| rebuild.check_progress())?;
     rebuild.finish_rebuild()
@@ -190,23 +191,30 @@ fn wiped_node_holds_the_tails_of_its_own_groups_in_a_cluster_of_two_nodes() -> T
     rebuild.finish_rebuild()
 }
 
+/// The tail gets the whole log only if its backfill starts before the learner has answered, which depends on the seed.
 #[test]
 fn tail_with_the_whole_log_on_a_wiped_node_outlasts_the_survivor() -> TestResult {
-    let config = SimulationConfig { transfer_share: 1.0, has_client_trims: false, ..SimulationConfig::new(0, 2, 1) };
-    let mut simulation = start_cluster(config)?;
-    simulation.inject_fault(Fault::Wipe { node_id: FAILED_NODE_ID }, SECOND);
-    simulation.start_fault(Fault::SlowJobs { node_id: FAILED_NODE_ID, delay: 2 * SECOND });
-    let find_protected_position = |simulation: &Simulation| {
-        let leader = simulation.get_replica(NODE_A, 0)?;
-        leader.get_log().get_position(leader.get_tail_index()).filter(|position| position.index > LogIndex(0))
-    };
-    simulation.run_until("a tail protects the log", SETTLE_TIMEOUT, |simulation| {
-        Ok(find_protected_position(simulation).is_some())
-    })?;
-    let position = find_protected_position(&simulation).unwrap();
-    simulation.start_fault(Fault::Wipe { node_id: NODE_A });
-    simulation.finish()?;
-    assert_eq!(simulation.take_statistics().get_count("groups_with_two_copy_loss"), 0, "{position:?}");
+    let mut protected_count = 0;
+    for seed in 0..8 {
+        let defaults = SimulationConfig::new(seed, 2, 1);
+        let mut simulation =
+            start_cluster(SimulationConfig { transfer_share: 1.0, has_client_trims: false, ..defaults })?;
+        simulation.inject_fault(Fault::Wipe { node_id: FAILED_NODE_ID }, SECOND);
+        simulation.start_fault(Fault::SlowJobs { node_id: FAILED_NODE_ID, delay: 2 * SECOND });
+        let find_protected_position = |simulation: &Simulation| {
+            let leader = simulation.get_replica(NODE_A, 0)?;
+            leader.get_log().get_position(leader.get_tail_index()).filter(|position| position.index > LogIndex(0))
+        };
+        simulation.run_until("a tail or the peer protects the log", SETTLE_TIMEOUT, |simulation| {
+            Ok(find_protected_position(simulation).is_some() || simulation.find_pair(0).is_some())
+        })?;
+        let Some(position) = find_protected_position(&simulation) else { continue };
+        protected_count += 1;
+        simulation.start_fault(Fault::Wipe { node_id: NODE_A });
+        simulation.finish()?;
+        assert_eq!(simulation.take_statistics().get_count("groups_with_two_copy_loss"), 0, "{position:?}");
+    }
+    assert!(protected_count >= 2, "only {protected_count} seeds have a tail with the whole log");
     Ok(())
 }
 
