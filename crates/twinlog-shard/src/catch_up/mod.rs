@@ -39,6 +39,9 @@ const MAX_ENTRY_BURST: Duration = Duration::from_millis(20);
 /// prolong the flushes of both nodes, which commits wait for.
 const ENTRY_BACKLOG_DURATION: Duration = Duration::from_millis(400);
 const MIN_ENTRY_BYTES_PER_SECOND: f64 = 3e6;
+/// Entries that their follower only holds cost it no flush, and all groups wait for the largest backlog. So only this part of their
+/// size counts toward the rate of entries and the rounds.
+const HELD_ENTRY_DIVISOR: usize = 8;
 /// A bulk message up to this size is a request or a short answer, which need not wait for the budget.
 const MAX_UNPACED_MESSAGE_BYTES: usize = 128;
 /// A probe is repeated after this time, because the sends wait for an echo.
@@ -55,11 +58,12 @@ pub(crate) struct Route {
 
 /// What the shard must do now.
 pub(crate) enum Grant {
-    /// Send about `max_bytes`, and call [`CatchUpScheduler::finish_grant`].
+    /// Send about `max_bytes`, or `max_held_bytes` that the follower holds, and call [`CatchUpScheduler::finish_grant`].
     Entries {
         group_id: GroupId,
         follower: ReplicaId,
         max_bytes: usize,
+        max_held_bytes: usize,
     },
     Transfer {
         group_id: GroupId,
@@ -72,6 +76,13 @@ pub(crate) enum Grant {
     DelayProbe {
         node_id: NodeId,
     },
+}
+
+/// What a group has sent or started to read.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SentEntries {
+    pub byte_count: usize,
+    pub is_held: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -193,11 +204,6 @@ impl CatchUpScheduler {
         }
     }
 
-    /// Lets entries that their follower only holds, and does not write to its WAL, pass at four times the rate of entries.
-    pub fn discount_held_entries(&mut self, now: MonotonicTime, byte_count: usize) {
-        self.entry_budget.refund_bytes(now, byte_count / 4 * 3, MAX_REFUND_BYTES);
-    }
-
     pub fn get_next_deadline(&self, peers: &PeerTable) -> Option<MonotonicTime> {
         let steps = self.peers.iter().flat_map(|(node_id, peer)| self.list_steps(*node_id, peer, peers));
         steps.map(|(time, _)| time).chain(self.backfills.get_next_deadline()).min()
@@ -223,8 +229,11 @@ impl CatchUpScheduler {
                 }
                 Step::SendEntries(Task { group_id, follower, .. }) => {
                     let link_bytes = if peer.is_paced { self.rack_link.get_send_bytes(now) } else { usize::MAX };
-                    let round_bytes = peer.rounds.open_round(now, find_link_progress(peers, node_id)?);
-                    return Some(Grant::Entries { group_id, follower, max_bytes: round_bytes.min(link_bytes) });
+                    let link = find_link_progress(peers, node_id)?;
+                    let round_bytes = peer.rounds.open_round(now, link);
+                    let held_bytes = (round_bytes * HELD_ENTRY_DIVISOR).min(link.max_unflushed_bytes as usize / 2);
+                    let [max_bytes, max_held_bytes] = [0, held_bytes].map(|size| size.max(round_bytes).min(link_bytes));
+                    return Some(Grant::Entries { group_id, follower, max_bytes, max_held_bytes });
                 }
                 Step::SendBulkFrame => {
                     peer.bulk_queue.set_link(peers.find_link_id(node_id, ConnectionKind::Bulk));
@@ -238,23 +247,30 @@ impl CatchUpScheduler {
         }
     }
 
-    /// Records what the group of the last [`Grant::Entries`] has sent or started to read. `None` ends its task.
-    pub fn finish_grant(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, byte_count: Option<usize>) {
-        if let Some(byte_count) = byte_count {
-            self.record_entries(now, peers, node_id, byte_count);
+    /// Records the result of the last [`Grant::Entries`]. `None` ends its task.
+    pub fn finish_grant(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, sent: Option<SentEntries>) {
+        if let Some(sent) = sent {
+            self.record_entries(now, peers, node_id, sent);
         } else if let Some(peer) = self.peers.get_mut(&node_id) {
             peer.get_tasks_mut(TaskKind::Entries).pop_first();
         }
     }
 
-    /// Charges `byte_count` bytes of entries that were just sent to `node_id`.
-    pub fn record_entries(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, byte_count: usize) {
+    /// Charges entries that were just sent to `node_id`.
+    pub fn record_entries(&mut self, now: MonotonicTime, peers: &PeerTable, node_id: NodeId, sent: SentEntries) {
+        let charged_bytes = sent.byte_count.div_ceil(if sent.is_held { HELD_ENTRY_DIVISOR } else { 1 });
         if let Some(peer) = self.peers.get_mut(&node_id) {
-            peer.rounds.record_send(find_link_progress(peers, node_id), byte_count);
+            peer.rounds.record_send(find_link_progress(peers, node_id), charged_bytes);
         }
         self.prefers_entries = false;
-        self.entry_budget.charge_bytes(now, byte_count);
-        self.record_send(now, node_id, byte_count);
+        self.entry_budget.charge_bytes(now, charged_bytes);
+        self.record_send(now, node_id, sent.byte_count);
+    }
+
+    /// Returns how much of `max_bytes` the next part of a backfill or a prefill may have.
+    pub fn limit_tail_part(&mut self, now: MonotonicTime, route: Route, max_bytes: usize) -> usize {
+        let burst_bytes = if route.is_paced { self.rack_link.find_max_burst_bytes(now) } else { None };
+        burst_bytes.map_or(max_bytes, |burst_bytes| burst_bytes.min(max_bytes))
     }
 
     /// Charges a part of a backfill or a prefill to the rack link, and delays the next part until the link allows it.

@@ -21,10 +21,11 @@ impl Shard {
             context.catch_up.poll_grant(now, &context.peers, start_count < MAX_TRANSFER_STARTS_PER_ITERATION)
         {
             match grant {
-                Grant::Entries { group_id, follower, max_bytes } => {
+                Grant::Entries { group_id, follower, max_bytes, max_held_bytes } => {
                     let group = self.groups.get_mut(group_id);
-                    let byte_count = group.and_then(|group| group.advance_catch_up(context, follower, max_bytes));
-                    context.catch_up.finish_grant(now, &context.peers, follower.node_id, byte_count);
+                    let sent =
+                        group.and_then(|group| group.advance_catch_up(context, follower, (max_bytes, max_held_bytes)));
+                    context.catch_up.finish_grant(now, &context.peers, follower.node_id, sent);
                 }
                 Grant::Transfer { group_id, follower } => {
                     start_count += 1;

@@ -144,6 +144,15 @@ fn paused_machine_before_a_cut_or_in_its_catch_up_delays_no_rejoin() {
 }
 
 #[test]
+fn held_entries_of_a_busy_group_do_not_delay_the_barrier() {
+    let report = run_checked_benchmark(
+        "--nodes 8 --groups 50 --rate 3000 --hot-key-percent 70 --clients 2 --checkpoint-mb 128 --transfers",
+        "--healthy-ms 5000 --one-copy-ms 3000 --skip-checks",
+    );
+    assert!(report.catch_up.duration.as_millis() < 275);
+}
+
+#[test]
 fn busy_group_on_saturated_machines_catches_up_within_a_second() {
     for load_argument in ["", "--transfers"] {
         let report = run_checked_benchmark(

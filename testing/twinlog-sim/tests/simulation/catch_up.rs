@@ -167,6 +167,40 @@ fn chunk_that_takes_longer_than_the_timeout_counts_as_progress() -> TestResult {
     simulation.finish()
 }
 
+/// Heartbeats take half of this link. Each suspicion discards the held entries, so a queue that causes them prevents the barrier.
+#[test]
+fn catch_up_ends_on_a_link_of_half_a_megabit() -> TestResult {
+    for seed in 0..8 {
+        let mut config = create_config(seed, seed % 2 == 0);
+        (config.storage.transfer_chunk_bytes, config.storage.checkpoint_bytes) = (1 << 20, 1 << 20);
+        let mut simulation = cut_racks(config, |simulation| {
+            simulation.set_request_rate(20.0);
+            simulation.run_for(2 * SECOND)?;
+            simulation.start_fault(Fault::RackBandwidth { bytes_per_second: 60_000 });
+            Ok(())
+        })?;
+        let suspicion_count = simulation.sum_metric("peer_suspicions")?;
+        simulation.run_until("every group is paired", 30 * SECOND, |simulation| {
+            Ok(count_paired_groups(simulation) == GROUP_COUNT as usize)
+        })?;
+        assert!(simulation.sum_metric("peer_suspicions")? < suspicion_count + 100, "seed {seed}");
+        assert_eq!(simulation.sum_metric("credit_barrier_timeouts")?, 0);
+    }
+    Ok(())
+}
+
+/// The resynchronization after a snapshot counted as a failure of the peer, so the whole backlog crossed the link again.
+#[test]
+fn installed_snapshot_moves_no_tail_to_the_other_rack() -> TestResult {
+    for seed in 0..4 {
+        let mut simulation = cut_racks(create_config(seed, true), limit_link)?;
+        let change_count = simulation.sum_metric("holder_changes")?;
+        wait_until_paired(&mut simulation)?;
+        assert_eq!(simulation.sum_metric("holder_changes")?, change_count, "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn stuck_group_delays_the_others_for_a_bounded_time() -> TestResult {
     let faults = [

@@ -21,13 +21,16 @@ struct Machine {
     iteration_ms: f64,
     network_ms: f64,
     stalled_share: f64,
+    /// The largest further delay of a probe and of an echo. Most are far smaller.
+    noise_ms: f64,
 }
 
-const QUIET: Machine = Machine { iteration_ms: 0.05, network_ms: 0.1, stalled_share: 0.0 };
-const BUSY: Machine = Machine { iteration_ms: 0.3, network_ms: 0.3, stalled_share: 0.01 };
-const SHARED: Machine = Machine { iteration_ms: 0.5, network_ms: 1.1, stalled_share: 0.05 };
-const STARVED: Machine = Machine { iteration_ms: 0.3, network_ms: 1.1, stalled_share: 0.4 };
-const SATURATED: Machine = Machine { iteration_ms: 4.0, network_ms: 1.1, stalled_share: 0.1 };
+const QUIET: Machine = Machine { iteration_ms: 0.05, network_ms: 0.1, stalled_share: 0.0, noise_ms: 0.0 };
+const NOISY: Machine = Machine { noise_ms: 4.0, ..QUIET };
+const BUSY: Machine = Machine { iteration_ms: 0.3, network_ms: 0.3, stalled_share: 0.01, ..QUIET };
+const SHARED: Machine = Machine { iteration_ms: 0.5, network_ms: 1.1, stalled_share: 0.05, ..QUIET };
+const STARVED: Machine = Machine { iteration_ms: 0.3, network_ms: 1.1, stalled_share: 0.4, ..QUIET };
+const SATURATED: Machine = Machine { iteration_ms: 4.0, network_ms: 1.1, stalled_share: 0.1, ..QUIET };
 
 fn convert_ms(ms: f64) -> Duration {
     Duration::from_secs_f64(ms / 1e3)
@@ -117,10 +120,14 @@ fn run_senders(
             if let Some(probe) = peer_index.and_then(|peer_index| senders[index].peers[peer_index].1.as_mut()) {
                 let loop_wait =
                     draw_latency(&mut random, machine.iteration_ms) + draw_stall(&mut random, machine.stalled_share);
+                let [probe_noise, echo_noise] =
+                    [(); 2].map(|()| convert_ms(machine.noise_ms * random.random::<f64>().powi(3)));
                 let received_at = idle_at
+                    + probe_noise
                     + if step_index >= STEP_COUNT / 3 { standing_delay } else { Duration::ZERO }
                     + (draw_latency(&mut random, machine.network_ms) + loop_wait.mul_f64(random.random()));
-                let echo_at = received_at + draw_latency(&mut random, machine.iteration_ms + machine.network_ms);
+                let echo_at =
+                    received_at + echo_noise + draw_latency(&mut random, machine.iteration_ms + machine.network_ms);
                 probe.times = Some((received_at, echo_at));
             }
             let duration =
@@ -155,7 +162,7 @@ fn senders_fill_any_link_and_keep_its_queue_short() {
     for (sender_count, gbit_per_s) in
         [(1, 0.1), (1, 10.0), (20, 0.2), (300, 1.0), (300, 10.0), (300, 100.0), (1000, 10.0)]
     {
-        for (machine, max_p95_ms, max_ms) in [(QUIET, 4, 30), (BUSY, 8, 30), (SHARED, 16, 40)] {
+        for (machine, max_p95_ms, max_ms) in [(QUIET, 4, 30), (NOISY, 8, 30), (BUSY, 8, 30), (SHARED, 16, 40)] {
             let Outcome { utilization, delays, .. } = run_senders(sender_count, gbit_per_s, machine, ENDLESS_BACKLOG);
             let (p95, max) = (delays[delays.len() / 20 * 19], delays[delays.len() - 1]);
             let summary = format!(
@@ -175,6 +182,11 @@ fn slow_machines_do_not_keep_the_rate_low() {
         println!("{machine:?}: median {:?}, p99 {:?}, maximum {:?}", durations[500], durations[990], durations[999]);
         assert!(durations[990] < Duration::from_secs(1) && durations[999] < Duration::from_secs(2));
     }
+}
+
+#[test]
+fn quiet_machines_reach_their_full_rate_within_100_ms() {
+    assert!(run_senders(100, 1e6, QUIET, (8_000_000, Duration::ZERO)).durations[99] < Duration::from_millis(100));
 }
 
 #[test]

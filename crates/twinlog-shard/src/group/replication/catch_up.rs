@@ -6,7 +6,7 @@ use twinlog_storage::{ReadId, StorageError};
 
 use super::Phase;
 use super::partial_catch_up::StepState;
-use crate::catch_up::{Priority, Route};
+use crate::catch_up::{Priority, Route, SentEntries};
 use crate::context::ShardContext;
 use crate::group::Group;
 
@@ -86,24 +86,30 @@ impl Group {
                     follower,
                     priority,
                 );
-                context.catch_up.record_entries(context.now.monotonic, &context.peers, follower.node_id, 0);
+                context.catch_up.record_entries(
+                    context.now.monotonic,
+                    &context.peers,
+                    follower.node_id,
+                    SentEntries::default(),
+                );
             }
             Err(error) => self.restart_after_failure(context, follower, &error),
         }
     }
 
-    /// Sends or starts to read about `max_bytes`, and returns that size. Returns `None` if the group leaves the queue.
+    /// Sends or starts to read about `max_bytes`, or `max_held_bytes` of held entries. Returns `None` if the group leaves the queue.
     pub fn advance_catch_up(
         &mut self,
         context: &mut ShardContext,
         follower: ReplicaId,
-        mut max_bytes: usize,
-    ) -> Option<usize> {
+        (max_bytes, max_held_bytes): (usize, usize),
+    ) -> Option<SentEntries> {
         if self.streams.get_phase(follower) != Some(Phase::Queued) {
             return None;
         }
         let progress = self.replica.get_follower_progress(follower)?;
         let must_hold = self.must_hold(context, follower);
+        let mut max_bytes = if must_hold { max_held_bytes } else { max_bytes };
         if must_hold
             && (self.has_sent_exposed_debits(context, follower) || progress.next_index > progress.sendable_index)
         {
@@ -126,7 +132,7 @@ impl Group {
                 let in_flight_bytes =
                     context.peers.get_link(follower.node_id).map_or(0, |link| link.get_bytes_in_flight());
                 match context.config.replication_window_bytes.saturating_sub(in_flight_bytes) {
-                    0 => return Some(max_bytes),
+                    0 => return Some(SentEntries { byte_count: max_bytes, is_held: must_hold }),
                     window_bytes => max_bytes = max_bytes.min(window_bytes as usize),
                 }
             }
@@ -148,6 +154,7 @@ impl Group {
         if !must_hold && self.get_next_index(follower) > Some(progress.sendable_index) {
             self.mark_live(context, follower, progress.sendable_index);
         }
-        Some(sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1))
+        let byte_count = sent_bytes.unwrap_or(max_bytes.min(lag_bytes as usize)).max(1);
+        Some(SentEntries { byte_count, is_held: must_hold })
     }
 }

@@ -80,6 +80,8 @@ pub(crate) struct Streams {
     commit_notice_index: Option<LogIndex>,
     /// After a failed read or transfer, catch-up resumes at this time.
     retry_at: MonotonicTime,
+    /// The end of the time in which the follower of the last stopped stream is expected to synchronize again.
+    resynchronization_deadline: MonotonicTime,
     /// The last transfer to each follower that has not been live since.
     last_transfers: Vec<bulk::Transfer>,
     /// A follower that had no space for its backlog at the last barrier, and has not been live since. It holds nothing, because
@@ -98,6 +100,11 @@ impl Streams {
 
     pub fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
         self.last_transfers.iter().any(|transfer| transfer.follower == follower && !transfer.retry_delay.is_zero())
+    }
+
+    /// Returns whether a stream has just stopped, as it does after each snapshot.
+    pub fn is_resynchronizing(&self, now: MonotonicTime) -> bool {
+        now < self.resynchronization_deadline
     }
 
     pub fn set_phase(&mut self, follower: ReplicaId, phase: Phase) {
@@ -196,6 +203,7 @@ impl Group {
     pub fn stop_stream(&mut self, context: &mut ShardContext, follower: ReplicaId) {
         if let Some(position) = self.streams.streams.iter().position(|stream| stream.follower == follower) {
             let stream = self.streams.streams.remove(position);
+            self.streams.resynchronization_deadline = context.now.monotonic + context.config.link_timeout;
             self.release_stream(context, stream);
         }
     }
@@ -342,7 +350,6 @@ impl Group {
         let size = entries.iter().map(get_size).sum();
         if self.must_hold(context, follower) {
             context.credit_order.exposures.add_held_bytes(self.id, size as u64);
-            context.catch_up.discount_held_entries(context.now.monotonic, size);
         }
         self.send_append(context, follower, entries);
         size

@@ -11,7 +11,7 @@ use crate::interface::LinkId;
 use crate::peers::frame::Item;
 
 /// The size of one part. It prolongs one loop iteration and one flush of the holder.
-pub(super) const PART_BYTES: usize = 128 << 10;
+const PART_BYTES: usize = 128 << 10;
 const FIRST_PART_ENTRY_COUNT: usize = 256;
 /// What an entry counts for, beside its command.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
@@ -68,7 +68,8 @@ impl Group {
         if await_backfill_window(context, progress.holder).is_none() {
             return;
         }
-        let entry_count = self.tail.backfill_entry_count.unwrap_or(FIRST_PART_ENTRY_COUNT).max(1);
+        let entry_count = self.tail.backfill_entry_count.unwrap_or(FIRST_PART_ENTRY_COUNT);
+        let entry_count = (entry_count * get_part_bytes(context, progress.holder) / PART_BYTES).max(1);
         let previous_index = LogIndex(progress.base_index.0.saturating_sub(entry_count as u64));
         // One read has entries of either the memory or the disk.
         let checkpoint_index =
@@ -124,6 +125,12 @@ impl Group {
             );
         }
     }
+}
+
+/// A narrow rack link gets smaller parts, or the pings behind one would time out.
+pub(super) fn get_part_bytes(context: &mut ShardContext, holder: ProcessId) -> usize {
+    let route = context.get_route(holder.replica_id.node_id);
+    context.catch_up.limit_tail_part(context.now.monotonic, route, PART_BYTES)
 }
 
 /// Returns the link to `holder` if its window has space for a part. Otherwise it delays the next part.

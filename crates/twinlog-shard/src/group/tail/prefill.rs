@@ -3,7 +3,7 @@
 
 use twinlog_consensus::{CommitMode, Entry, Epoch, LogIndex, ProcessId, Replica};
 
-use super::backfill::{PART_BYTES, await_backfill_window, charge_part};
+use super::backfill::{await_backfill_window, charge_part, get_part_bytes};
 use crate::context::ShardContext;
 use crate::group::Group;
 use crate::interface::LinkId;
@@ -85,7 +85,8 @@ impl Group {
         let prefill =
             self.tail.prefill.get_or_insert_with(|| Box::new(Prefill { link_id, epoch, next_index, paced_index }));
         let first_index = prefill.next_index;
-        self.read_backfill_part(context, first_index, PART_BYTES);
+        let max_bytes = get_part_bytes(context, holder);
+        self.read_backfill_part(context, first_index, max_bytes);
     }
 
     /// After the last part it starts the next epoch at once, whose first append then continues that part.

@@ -95,7 +95,8 @@ impl Group {
             context.peers.is_suspected(peer)
                 || context.peers.is_disk_full(peer)
                 || self.streams.has_failed_transfer(peer)
-                || self.replica.get_follower_progress(peer).is_none()
+                || (self.replica.get_follower_progress(peer).is_none()
+                    && !self.streams.is_resynchronizing(context.now.monotonic))
         };
         self.replica.get_holder().is_some_and(|holder| !context.tails.get_candidates().is_remote(holder))
             && (self.is_rebuilding() || self.replica.get_peer().is_some_and(has_failed))
