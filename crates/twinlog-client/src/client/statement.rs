@@ -78,14 +78,15 @@ fn create_pages(last_page: &mut StatementReply, changes: Vec<Change>) -> Result<
 
 /// Fails unless `change` continues `previous_balance`, so that a gap in the source gives no statement.
 fn create_line(previous_balance: i64, change: Change) -> Result<StatementLine, Error> {
-    let Change { record, idempotency_key, credits, new_hold, closed_hold, expired_hold } = change;
+    let Change { record, idempotency_key, mut credits, new_hold, closed_hold, expired_hold } = change;
     let record = record.unwrap_or_default();
     let (offset, balance) = (record.offset, require_balance(&record)?.unwrap_or(0));
     if record.delta.is_some() && undo_change(&record)?.unwrap_or(0) != previous_balance {
         let message = format!("the change at offset {offset} does not continue the balance {previous_balance}");
         return Err(Error::not_applied(ErrorCode::DataDamaged, message));
     }
-    // The amount of a rejected credit has never been the account's.
+    // The amount of a rejected credit has never been the account's, so the account has not paid what that funds.
+    credits.retain(|_| !closed_hold.as_ref().is_some_and(Hold::is_rejected_credit));
     let [new_hold, closed_hold, expired_hold] =
         [new_hold, closed_hold, expired_hold].map(|hold| hold.filter(|hold| !hold.is_rejected_credit()));
     let get_amount = |hold: &Option<Hold>| hold.as_ref().map_or(0, |hold| i128::from(hold.amount));
@@ -336,7 +337,9 @@ mod tests {
     #[test]
     fn remainder_of_a_rejected_credit_is_money_received() {
         let hold = Hold { id: "rejected/1/7".into(), amount: 30, ..Hold::default() };
-        let line = create_line(0, Change { closed_hold: Some(hold), ..create_change(0, 30, 30) }).unwrap();
-        assert_eq!((line.kind(), line.amount, line.held_change), (StatementLineKind::Credit, 30, 0));
+        let credits = vec![crate::Credit::new("other", 5)];
+        let line = create_line(0, Change { closed_hold: Some(hold), credits, ..create_change(0, 25, 25) }).unwrap();
+        assert_eq!((line.kind(), line.amount, line.held_change), (StatementLineKind::Credit, 25, 0));
+        assert_eq!(line.counterparties, [""; 0]);
     }
 }

@@ -96,7 +96,7 @@ impl Arguments {
         let headers = line.headers.iter().map(|header| [header.key.as_bytes(), b"=", &header.value].concat());
         table.write_row([
             self.time_zone.format_time(line.time).as_str().into(),
-            line.kind().as_str_name().trim_start_matches("STATEMENT_LINE_KIND_").to_lowercase().as_str().into(),
+            line.kind().get_short_name().to_lowercase().as_str().into(),
             create_number_cell(line.amount),
             create_number_cell(line.held_change),
             create_number_cell(line.balance),
