@@ -99,26 +99,26 @@ async fn invalid_row_pays_nothing_and_a_batch_keeps_its_rows() {
         shell.run_with_input(&format!("{command}{flags}"), text.as_bytes())
     };
     for (row, expected_text) in [
-        ("1;eur/bank;eur/1;5", "id is \"1\", as in line 2"),
-        ("2;eur/bank;eur/1;1.234", "amount is \"1.234\""),
-        ("2;eur/bank;eur/1;5;01/02/2027", "value_date is \"01/02/2027\""),
-        ("2;eur/bank;eur/misspelled;5", "group"),
-        ("2;eur/bank;eur/2;5", "eur/2 has the state frozen"),
-        ("2;eur/bank;jpy/1;5", "from and to are not in the same ledger"),
-        ("2;eur/0;eur/1;12,51", "eur/0 has 1250 after the earlier rows"),
+        ("1;eur/bank;eur/1;5;;", "id is \"1\", as in line 2"),
+        ("2;eur/bank;eur/1;1.234;;", "amount is \"1.234\""),
+        ("2;eur/bank;eur/1;5;01/02/2027;", "value_date is \"01/02/2027\""),
+        ("2;eur/bank;eur/misspelled;5;;", "group"),
+        ("2;eur/bank;eur/2;5;;", "eur/2 has the state frozen"),
+        ("2;eur/bank;jpy/1;5;;", "from and to are not in the same ledger"),
+        ("2;eur/0;eur/1;12,51;;", "eur/0 has 1250 after the earlier rows"),
     ] {
         let output = run_rows("", row);
         assert_failure(&output, &format!("line 3: {expected_text}"));
         assert_eq!((output.status.code(), &output.stdout[..]), (Some(2), &b""[..]));
     }
-    let row = "2;eur/0;eur/1;12";
+    let row = "2;eur/0;eur/1;12;;";
     assert!(convert_to_text(&run_rows(" --dry-run", row).stdout).starts_with("2 rows, total 2450"));
     assert_eq!(read_nonzero_balances(&client).await, [].into());
 
     for _ in 0..2 {
         let expected_text = "line,id,from,to,amount,result\r\n2,\"1\",\"eur/bank\",\"eur/0\",1250,\"APPLIED\"\r\n";
         assert!(convert_to_text(&run_rows(" --csv", row).stdout).starts_with(expected_text));
-        assert_failure(&run_rows("", "02;eur/0;eur/1;12"), "finish it with its original file");
+        assert_failure(&run_rows("", "02;eur/0;eur/1;12;;"), "finish it with its original file");
     }
     let expected_balances = [("eur/0".into(), 50), ("eur/1".into(), 1200), ("eur/bank".into(), -1250)];
     assert_eq!(read_nonzero_balances(&client).await, expected_balances.into());
@@ -147,6 +147,37 @@ async fn rows_that_fail_after_the_check_have_their_results() {
         Vec::from_iter(text.lines().flat_map(|line| line.rsplit('\t').next())),
         ["result", "REJECTED", "ACCOUNT_BLOCKED", "APPLIED"]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_is_refused_after_half_of_the_window_with_which_it_has_started() {
+    let shell = Shell::new(start_without_failover(2, 1, &[]).await);
+    create_ledger(&shell, 1).await;
+    write_file(&shell, "id,from,to,amount\n1,eur/bank,eur/0,5\n");
+    let set_window = |window: &str| {
+        shell.get_text(&format!(
+            "cluster retention --idempotency-window {window} --yes --dir {}",
+            shell.cluster.get_directory().display()
+        ))
+    };
+    set_window("2s");
+    shell.get_text("transfer-file input --batch-id may --timeout 2m");
+    set_window("7d");
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    shell.assert_fails("transfer-file input --batch-id may", "over half of the idempotency window ago");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_row_is_paid_while_the_record_of_its_batch_has_one_copy() {
+    let shell = Shell::new(TestCluster::start(2, 1).await);
+    let client = create_ledger(&shell, 1).await;
+    write_file(&shell, "id,from,to,amount\n1,eur/bank,eur/0,5\n");
+    shell.cluster.inject("kill --target node:1").await;
+    client.append(create_put("solo", 1)).await.unwrap();
+    shell.assert_fails("transfer-file input --batch-id may --timeout 3s", "this run has paid no row");
+    shell.cluster.heal_faults().await.unwrap();
+    assert_eq!(read_nonzero_balances(&client).await, [].into());
+    shell.get_text("transfer-file input --batch-id may --timeout 2m");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use prost::Message;
-use twinlog_client::{AppendRequest, Client, Condition, ErrorCode, GetRequest, NewRecord};
+use twinlog_client::{AppendRequest, Client, Condition, ErrorCode, GetRequest, Header, NewRecord, SealRequest};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::input::TransferFile;
@@ -16,6 +16,14 @@ use super::sender::RowOptions;
 use crate::arguments::UsageError;
 
 const KEY_PREFIX: &str = "transfer-file/";
+const WINDOW_HEADER: &str = "idempotency_window_ms";
+
+/// Returns the shortest window of any group.
+fn get_idempotency_window(client: &Client) -> Duration {
+    let metadata = client.get_metadata();
+    let get_window = |group| metadata.get_group_retention(group).get_idempotency_window();
+    (0..metadata.get_group_count() as u32).map(get_window).min().unwrap_or_default()
+}
 
 pub struct BatchRecord {
     key: Bytes,
@@ -52,11 +60,12 @@ impl BatchRecord {
                 self.describe_rows()
             )));
         }
-        let metadata = client.get_metadata();
-        let windows = (0..metadata.get_group_count() as u32)
-            .map(|group| metadata.get_group_retention(group).get_idempotency_window());
+        // A window that has been raised since does not bring back the keys that have expired.
+        let first_window = record.headers.iter().find(|header| header.key == WINDOW_HEADER);
+        let first_window_ms = first_window.and_then(|header| str::from_utf8(&header.value).ok()?.parse().ok());
+        let window = get_idempotency_window(client).min(first_window_ms.map_or(Duration::MAX, Duration::from_millis));
         // The rest of the window is for the run itself, and for the error of this machine's clock.
-        let max_age = windows.min().unwrap_or_default() / 2;
+        let max_age = window / 2;
         ensure!(
             SystemTime::now().duration_since(start_time).unwrap_or_default() < max_age,
             "this --batch-id has started at {start}, over half of the idempotency window ago, so a repeat could pay its \
@@ -65,10 +74,23 @@ impl BatchRecord {
         Ok(true)
     }
 
+    /// Waits until the record has two copies, of which one may be a tail. Otherwise a forced recovery of its group could
+    /// lose it, while rows in other groups stay paid.
+    pub async fn wait_for_second_copy(&self, client: &Client) -> anyhow::Result<()> {
+        let group = client.get_metadata().find_group(&self.key).context("the metadata has no hash ranges")?;
+        let result = client.seal(SealRequest { group, only_past: true, ..Default::default() }).await;
+        result.map(drop).with_context(|| {
+            format!("this run has paid no row: the key {} has no second copy", self.key.escape_ascii())
+        })
+    }
+
     /// Stores the record before the first row is sent.
     pub async fn start_batch(&self, client: &Client, min_copies: u32) -> anyhow::Result<()> {
         let conditions = vec![Condition::require_absent(self.key.clone())];
-        let request = AppendRequest::new([NewRecord::put(self.key.clone(), self.value.clone())]);
+        let window_ms = get_idempotency_window(client).as_millis().to_string();
+        let headers = vec![Header { key: WINDOW_HEADER.into(), value: window_ms.into() }];
+        let request =
+            AppendRequest::new([NewRecord { headers, ..NewRecord::put(self.key.clone(), self.value.clone()) }]);
         match client.append(AppendRequest { conditions, min_copies, ..request }).await {
             Err(error) if error.code() == ErrorCode::ConditionFailed => self.check_earlier_run(client).await.map(drop),
             result => result

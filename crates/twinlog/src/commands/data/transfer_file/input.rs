@@ -70,6 +70,7 @@ struct HeaderLine {
     indexes: [Option<usize>; COLUMNS.len()],
     /// Up to the last one with a name.
     column_count: usize,
+    cell_count: usize,
 }
 
 fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
@@ -99,7 +100,7 @@ fn find_header(text: &str) -> anyhow::Result<HeaderLine> {
                 print_warning(format_args!("the column {:?} is ignored", &cells[index]));
             }
             let column_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
-            return Ok(HeaderLine { position, line_number, delimiter, indexes, column_count });
+            return Ok(HeaderLine { position, line_number, delimiter, indexes, column_count, cell_count: names.len() });
         }
         position += line.len();
     }
@@ -121,17 +122,20 @@ struct RowParser<'a> {
 
 impl RowParser<'_> {
     fn add_row(&mut self, cells: &StringRecord, line_number: u64) -> anyhow::Result<()> {
-        let column_count = self.header.column_count;
-        if let Some(cell) = cells.iter().skip(column_count).find(|cell| !cell.trim().is_empty()) {
-            bail!(
-                "the cell {cell:?} follows the {column_count} columns of the header: quote a cell that has the delimiter"
-            );
-        }
         let is_row = |line: &str| {
             line.bytes().filter(|byte| *byte == self.header.delimiter).count() >= REQUIRED_COLUMN_COUNT - 1
         };
         let has_rows = |cell: &str| cell.split('\n').skip(1).any(is_row);
         ensure!(!cells.iter().any(has_rows), "a quoted cell has the following rows in it: close its quotation mark");
+        // An unquoted 1,250.00 adds a cell. It would pay 1 if any surplus or missing cell were tolerated, also an empty one.
+        let (cell_count, expected_count) = (cells.len(), self.header.cell_count);
+        ensure!(
+            cell_count == expected_count,
+            "it has {cell_count} cells, but the header has {expected_count}: keep empty cells, and quote one that has the delimiter"
+        );
+        if let Some(cell) = cells.iter().skip(self.header.column_count).find(|cell| !cell.trim().is_empty()) {
+            bail!("the cell {cell:?} follows the last named column: quote a cell that has the delimiter");
+        }
         let [id, payer, payee, amount, payer_group, payee_group, date, description] =
             self.header.indexes.map(|index| index.and_then(|index| cells.get(index)).unwrap_or_default().trim());
         let describe_cell = |column: &'static str, cell| move || format!("{column} is {cell:?}");
@@ -257,13 +261,14 @@ mod tests {
     #[test]
     fn errors_name_their_lines() {
         for (rows, expected_text) in [
-            (&b"1,a,b,5\r\n\r\n1,a,c,6"[..], "line 5: id is \"1\", as in line 3"),
-            (b"1,a,b,5,\"two\nlines\"\n2,a,b,1.234", "line 5: amount is \"1.234\": its mark can separate thousands"),
-            (b"1,a,b,1,234,rent", "line 3: the cell \"rent\" follows the 5 columns"),
+            (&b"1,a,b,5,\r\n\r\n1,a,c,6,"[..], "line 5: id is \"1\", as in line 3"),
+            (b"1,a,b,5,\"two\nlines\"\n2,a,b,1.234,", "line 5: amount is \"1.234\": its mark can separate thousands"),
+            (b"1,a,b,1,250.00,", "line 3: it has 6 cells, but the header has 5"),
+            (b"1,a,b,5\n2,a,b,1,250.00", "line 3: it has 4 cells, but the header has 5"),
             (b"1,a,b,5,\"rent\n2,a,b,6,rent", "line 3: a quoted cell has the following rows"),
-            (b"1,a,b,5\n,,Total,5", "line 4: id is \"\": it is empty"),
-            (b"1.23457E+11,a,b,5", "line 3: id is \"1.23457E+11\": a spreadsheet has rounded it"),
-            (b"1,a,a,5", "line 3: from and to are the same account"),
+            (b"1,a,b,5,\n,,Total,5,", "line 4: id is \"\": it is empty"),
+            (b"1.23457E+11,a,b,5,", "line 3: id is \"1.23457E+11\": a spreadsheet has rounded it"),
+            (b"1,a,a,5,", "line 3: from and to are the same account"),
             (b"1,a,b,5\n2,a,j\xf6rg,5", "line 4 is not text in UTF-8"),
             (b"", "no row"),
         ] {

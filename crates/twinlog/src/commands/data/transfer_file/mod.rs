@@ -74,9 +74,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let file = file.map_err(create_usage_error)?;
         let batch = BatchRecord::new(&arguments.batch_id, &file, arguments.options);
         // The rows of an earlier run have changed the balances.
-        let has_started = batch.check_earlier_run(&client).await?;
-        if !has_started {
-            arguments.check_accounts(&client, &file).await?;
+        let mut has_started = batch.check_earlier_run(&client).await?;
+        if !has_started && let Err(error) = arguments.check_accounts(&client, &file).await {
+            // A concurrent run may have started meanwhile.
+            has_started = batch.check_earlier_run(&client).await?;
+            ensure!(has_started, error);
         }
         if arguments.dry_run {
             return arguments.print_plan(&batch, has_started);
@@ -84,6 +86,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if !has_started {
             batch.start_batch(&client, arguments.min_copies).await?;
         }
+        batch.wait_for_second_copy(&client).await?;
         arguments.pay_rows(&client, &file).await
     })
 }
