@@ -16,7 +16,7 @@ const KEPT_HISTORY_CALL_SPACING: Duration = Duration::from_millis(75);
 
 /// The default for the reads per second of all relays. Each reaches the store's leader, and delays the others beyond this rate.
 const CAS_RELAY_BUDGET: u32 = 8000;
-const ETCD_RELAY_BUDGET: u32 = 3500;
+const ETCD_RELAY_BUDGET: u32 = 5000;
 
 /// The kind of external store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]

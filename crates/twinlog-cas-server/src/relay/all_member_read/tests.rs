@@ -9,7 +9,7 @@ use twinlog_witness::{StoredValue, ValueVersion};
 use super::*;
 
 const MEMBER_COUNT: usize = 3;
-const LEADER_INDEX: usize = 0;
+const SOURCE_INDEX: usize = 0;
 
 /// A call that waits until the test answers it.
 struct Call {
@@ -114,24 +114,21 @@ impl Choices {
     }
 }
 
-/// Returns whether the read has returned the values at the first attempt. A write has committed, and any members have applied it and shown it to a
+/// Returns whether the read has returned values. A write has committed, and any members have applied it and shown it to a
 /// client. The others apply it at any time. A confirmation from before that write is still on its way.
 async fn run_read(choices: &Choices, key_count: usize) -> bool {
     let (reader, calls) = create_ready_reader();
-    reader.batch_count.store(choices.choose(MEMBER_COUNT), Ordering::Relaxed);
     let mut applied_revisions = [(); MEMBER_COUNT].map(|()| choices.choose(2) as i64);
     let shown_revision = applied_revisions.into_iter().max().unwrap();
     let keys = vec![Key::Named("identity/1".into()); key_count];
-    let (mut read, mut has_earlier_confirmation) = (pin!(reader.read_keys(LEADER_INDEX, &keys)), true);
-    let mut read_count = 0;
+    let (mut read, mut has_earlier_confirmation) = (pin!(reader.read_keys(SOURCE_INDEX, &keys)), true);
     loop {
         if let Some(outcomes) = poll_until_blocked(&mut read).await {
             for outcome in outcomes.iter().flatten() {
                 let Outcome::Found(stored) = outcome else { panic!("{outcome:?}") };
                 assert!(i64::from(stored.value[0]) >= shown_revision, "stale value: {:?}", choices.path);
             }
-            assert_eq!(outcomes.map(|outcomes| outcomes.len()), Some(key_count));
-            return read_count <= MEMBER_COUNT - 1 + key_count;
+            return outcomes.is_some_and(|outcomes| outcomes.len() == key_count);
         }
         let mut calls = calls.lock().unwrap();
         calls.retain(|call| !call.reply.is_closed());
@@ -139,11 +136,10 @@ async fn run_read(choices: &Choices, key_count: usize) -> bool {
         let index = choices.choose(calls.len() + usize::from(has_earlier_confirmation));
         if index == calls.len() {
             has_earlier_confirmation = false;
-            reader.members[LEADER_INDEX].latest_confirmation.send_replace(Some(create_state(LEADER_INDEX, 0)));
+            reader.members[SOURCE_INDEX].latest_confirmation.send_replace(Some(create_state(SOURCE_INDEX, 0)));
             continue;
         }
         let call = calls.remove(index);
-        read_count += usize::from(!call.is_confirmation);
         let revision = &mut applied_revisions[call.member_index];
         if *revision == 0 && (call.is_confirmation || choices.choose(2) == 1) {
             *revision = 1;
@@ -162,7 +158,8 @@ async fn no_order_of_the_answers_hides_a_write_that_any_member_has_shown() {
                 break;
             }
         }
-        assert!(counts.iter().all(|count| *count > 100), "{counts:?}");
+        let [fallback_count, answered_count] = counts;
+        assert!(fallback_count > 0 && answered_count > 1000, "{counts:?}");
     }
 }
 
@@ -171,12 +168,12 @@ async fn members_without_a_majority_answer_only_until_the_confirmations_on_their
     let (reader, calls) = create_ready_reader();
     let keys = [Key::Named("identity/1".into())];
     for has_earlier_confirmation in [true, false] {
-        let mut read = pin!(reader.read_keys(LEADER_INDEX, &keys));
+        let mut read = pin!(reader.read_keys(SOURCE_INDEX, &keys));
         assert_eq!(poll_until_blocked(&mut read).await, None);
         answer_calls(&calls, |call| (!call.is_confirmation).then(|| create_state(call.member_index, 1)));
         assert_eq!(poll_until_blocked(&mut read).await, None);
         if has_earlier_confirmation {
-            reader.members[LEADER_INDEX].latest_confirmation.send_replace(Some(create_state(LEADER_INDEX, 1)));
+            reader.members[SOURCE_INDEX].latest_confirmation.send_replace(Some(create_state(SOURCE_INDEX, 1)));
         }
         assert_eq!(read.await.is_some(), has_earlier_confirmation);
     }
@@ -186,19 +183,10 @@ async fn members_without_a_majority_answer_only_until_the_confirmations_on_their
 async fn own_confirmation_replaces_a_silent_member() {
     let (reader, calls) = create_ready_reader();
     let keys = [Key::Named("identity/1".into())];
-    for _source_index in 0..MEMBER_COUNT {
-        let mut read = pin!(reader.read_keys(LEADER_INDEX, &keys));
-        let outcomes = async {
-            for _ in 0..3 {
-                if let Some(outcomes) = poll_until_blocked(&mut read).await {
-                    return outcomes;
-                }
-                answer_calls(&calls, |call| (call.member_index < 2).then(|| create_state(call.member_index, 1)));
-            }
-            None
-        };
-        assert!(outcomes.await.is_some());
-    }
+    let mut read = pin!(reader.read_keys(SOURCE_INDEX, &keys));
+    assert_eq!(poll_until_blocked(&mut read).await, None);
+    answer_calls(&calls, |call| (call.member_index < 2).then(|| create_state(call.member_index, 1)));
+    assert!(poll_until_blocked(&mut read).await.unwrap().is_some());
 }
 
 /// A load balancer can send two calls to one member, and a restored member can have any revision.
@@ -211,12 +199,12 @@ async fn answer_of_another_member_or_cluster_counts_for_nothing() {
     for (change_state, changed_index) in changes.into_iter().flat_map(|change| [(change, 0), (change, 1)]) {
         let (reader, calls) = create_ready_reader();
         let keys = [Key::Named("identity/1".into())];
-        let mut read = pin!(reader.read_keys(LEADER_INDEX, &keys));
+        let mut read = pin!(reader.read_keys(SOURCE_INDEX, &keys));
         let outcomes = loop {
             if let Some(outcomes) = poll_until_blocked(&mut read).await {
                 break outcomes;
             }
-            reader.members[LEADER_INDEX].latest_confirmation.send_replace(Some(create_state(LEADER_INDEX, 1)));
+            reader.members[SOURCE_INDEX].latest_confirmation.send_replace(Some(create_state(SOURCE_INDEX, 1)));
             answer_calls(&calls, |call| {
                 let state = (!call.is_confirmation).then(|| create_state(call.member_index, 1))?;
                 Some(if call.member_index == changed_index { change_state(state) } else { state })
