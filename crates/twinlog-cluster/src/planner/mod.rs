@@ -76,6 +76,8 @@ pub struct MoveGoal {
     pub refused_moves: BTreeSet<(u32, u32)>,
     /// Evens out the replica counts and sizes within each rack, assigns the preferred leaders, and relieves every full node.
     pub rebalance: bool,
+    /// The records per second of each group, which a rebalance evens out too. All its plans need the same values to end.
+    pub record_rates: BTreeMap<u32, u64>,
     pub requested_move: Option<RequestedMove>,
     /// A new node that replaces another. It receives replicas even while it is slow, as its first flushes can be.
     pub replacement_node_id: Option<u32>,

@@ -1,9 +1,9 @@
-//! Evens out the replicas of a rack, by their number and then by their size.
-//!
-//! A group's size also stands for its load, because retention by age keeps the same period of each.
+//! Evens out the replicas of a rack, by their number, and then by their load and their size.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::ops::{Add, Sub};
 
 use twinlog_proto::v1::GroupState;
 
@@ -15,24 +15,76 @@ const SIZE_UNIT_BYTES: u64 = 1 << 20;
 const MAX_EXCESS_PERCENT: i64 = 20;
 /// An exchange must bring two nodes this much closer to each other, so that growing groups cannot keep a rebalance running.
 const MIN_GAIN_PERCENT: i64 = 10;
-const MIN_GAIN_UNITS: i64 = 32;
+/// And at least by this. The rate is under 1% of what a node can log, and well above the noise of a quiet one.
+const MIN_GAIN: Weight = Weight([1000, 32]);
+
+/// The records per second and the size of a group or of a node. Both replicas of a group log every record.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Weight([i64; 2]);
+
+impl Weight {
+    fn combine_values(self, other: Self, combine: impl Fn(i64, i64) -> i64) -> Self {
+        Self(std::array::from_fn(|index| combine(self.0[index], other.0[index])))
+    }
+
+    /// Returns 0 for a `divisor` of 0.
+    fn divide_by(self, divisor: i64) -> Self {
+        Self(self.0.map(|value| value.checked_div(divisor).unwrap_or(0)))
+    }
+
+    /// Returns the Euclidean length, where each value of `unit` counts as 1.
+    fn compute_length(self, unit: Self) -> f64 {
+        let [load, size] = [0, 1].map(|index| self.0[index] as f64 / unit.0[index] as f64);
+        load.hypot(size)
+    }
+}
+
+impl Add for Weight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine_values(other, i64::add)
+    }
+}
+
+impl Sub for Weight {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine_values(other, i64::sub)
+    }
+}
+
+impl Sum for Weight {
+    fn sum<I: Iterator<Item = Self>>(weights: I) -> Self {
+        weights.fold(Self::default(), Self::add)
+    }
+}
+
+/// Returns the least gain of an exchange in a rack whose nodes have the `average` weight.
+fn compute_min_gain(average: Weight) -> Weight {
+    average.combine_values(MIN_GAIN, |average, min_gain| min_gain.max(average * MIN_GAIN_PERCENT / 100))
+}
 
 impl Planner<'_> {
     pub(super) fn rebalance_rack(&mut self, node_ids: &[u32]) {
-        let total_size: i64 = node_ids.iter().map(|node_id| self.get_node_size(*node_id)).sum();
-        let average_size = total_size / node_ids.len().max(1) as i64;
-        self.balance_counts(node_ids, average_size);
-        if self.plan.running_count + self.plan.waiting_count == 0 {
-            self.balance_sizes(node_ids, average_size);
+        let total: Weight = node_ids.iter().map(|node_id| self.get_node_weight(*node_id)).sum();
+        let average = total.divide_by(node_ids.len() as i64);
+        self.balance_counts(node_ids, average);
+        for dimension in 0..average.0.len() {
+            if self.plan.running_count + self.plan.waiting_count == 0 {
+                self.balance_weights(node_ids, average, dimension);
+            }
         }
     }
 
-    fn get_group_size(&self, group: usize) -> i64 {
-        self.leaders[group].map_or(0, |(_, leader)| (leader.stored_bytes / SIZE_UNIT_BYTES).cast_signed())
+    fn get_group_weight(&self, group: usize) -> Weight {
+        let size = self.leaders[group].map_or(0, |(_, leader)| leader.stored_bytes / SIZE_UNIT_BYTES);
+        Weight([self.goal.record_rates.get(&(group as u32)).copied().unwrap_or(0), size].map(u64::cast_signed))
     }
 
-    fn get_node_size(&self, node_id: u32) -> i64 {
-        self.groups_by_node[&node_id].iter().map(|group| self.get_group_size(*group)).sum()
+    fn get_node_weight(&self, node_id: u32) -> Weight {
+        self.groups_by_node[&node_id].iter().map(|group| self.get_group_weight(*group)).sum()
     }
 
     fn is_converged(&self, group: usize) -> bool {
@@ -40,7 +92,7 @@ impl Planner<'_> {
             && self.leaders[group].is_some_and(|(_, leader)| leader.state() == GroupState::Paired)
     }
 
-    fn balance_counts(&mut self, node_ids: &[u32], average_size: i64) {
+    fn balance_counts(&mut self, node_ids: &[u32], average: Weight) {
         let total_count: usize = node_ids.iter().map(|node_id| self.get_replica_count(*node_id)).sum();
         let mut sorted_node_ids = node_ids.to_vec();
         sorted_node_ids.sort_by_cached_key(|node_id| Reverse(self.get_replica_count(*node_id)));
@@ -62,13 +114,16 @@ impl Planner<'_> {
                     destinations = node_ids.iter().copied().filter(needs_replica).collect();
                     // The last group comes closest to an equal share of what the destinations lack or the node has too much.
                     let compute_share = |node_ids: &[u32]| {
-                        let size: i64 = node_ids.iter().map(|id| self.get_node_size(*id) - average_size).sum();
+                        let excess: Weight = node_ids.iter().map(|id| self.get_node_weight(*id) - average).sum();
                         let count_differences =
                             node_ids.iter().map(|id| self.get_replica_count(*id) as i64 - target_counts[id] as i64);
-                        size.checked_div(count_differences.sum()).unwrap_or(0)
+                        excess.divide_by(count_differences.sum())
                     };
-                    let share = compute_share(&destinations).max(compute_share(&[node_id]));
-                    groups.sort_by_key(|group| Reverse(((self.get_group_size(*group) - share).abs(), *group)));
+                    let share = compute_share(&destinations).combine_values(compute_share(&[node_id]), i64::max);
+                    let compute_distance =
+                        |group| (self.get_group_weight(group) - share).compute_length(compute_min_gain(average));
+                    // The bits of a float that is not negative have its order.
+                    groups.sort_by_cached_key(|group| Reverse((compute_distance(*group).to_bits(), *group)));
                 }
                 let Some(group) = groups.pop() else { break };
                 is_delayed |=
@@ -81,38 +136,37 @@ impl Planner<'_> {
         }
     }
 
-    /// Lets each node that is far above the average exchange a group with the smallest node that has no partner yet.
-    fn balance_sizes(&mut self, node_ids: &[u32], average_size: i64) {
-        let mut nodes = Vec::from_iter(node_ids.iter().map(|node_id| (self.get_node_size(*node_id), *node_id)));
-        nodes.sort_unstable();
-        let min_gain = MIN_GAIN_UNITS.max(average_size * MIN_GAIN_PERCENT / 100);
-        while let Some((large_size, large_node_id)) = nodes.pop()
-            && large_size * 100 > average_size * (100 + MAX_EXCESS_PERCENT)
-            && let Some(&(small_size, small_node_id)) = nodes.first()
+    /// Lets each node that is far above the average in `dimension` exchange a group with the lowest node that has no partner yet.
+    fn balance_weights(&mut self, node_ids: &[u32], average: Weight, dimension: usize) {
+        let mut nodes = Vec::from_iter(node_ids.iter().map(|node_id| (self.get_node_weight(*node_id), *node_id)));
+        nodes.sort_unstable_by_key(|(weight, node_id)| (weight.0[dimension], *node_id));
+        while let Some((large_weight, large_node_id)) = nodes.pop()
+            && large_weight.0[dimension] * 100 > average.0[dimension] * (100 + MAX_EXCESS_PERCENT)
+            && let Some(&(small_weight, small_node_id)) = nodes.first()
         {
-            let exchange = self.select_exchange([large_node_id, small_node_id], large_size - small_size, min_gain);
-            if exchange.is_some_and(|groups| self.start_exchange([large_node_id, small_node_id], groups)) {
+            let node_ids = [large_node_id, small_node_id];
+            let exchange = self.select_exchange(node_ids, large_weight - small_weight, compute_min_gain(average));
+            if exchange.is_some_and(|groups| self.start_exchange(node_ids, groups)) {
                 nodes.remove(0);
             }
         }
     }
 
-    /// Returns the group of each node whose exchange reduces their `difference` most, if that is by at least `min_gain`.
-    fn select_exchange(&self, node_ids: [u32; 2], difference: i64, min_gain: i64) -> Option<[usize; 2]> {
+    /// Returns the group of each node whose exchange shortens their `difference` most, if that is by at least `min_gain`.
+    /// Load and size count together, so an exchange for one never undoes an earlier one for the other.
+    fn select_exchange(&self, node_ids: [u32; 2], difference: Weight, min_gain: Weight) -> Option<[usize; 2]> {
         let [large_groups, small_groups] = node_ids.map(|node_id| {
             let groups = self.groups_by_node[&node_id].iter().copied().filter(|group| self.is_converged(*group));
-            Vec::from_iter(groups.map(|group| (group, self.get_group_size(group))))
+            Vec::from_iter(groups.map(|group| (group, self.get_group_weight(group))))
         });
-        let exchanges = large_groups.iter().flat_map(|&(large_group, large_size)| {
-            small_groups.iter().map(move |&(small_group, small_size)| {
-                (
-                    (difference - 2 * (large_size - small_size)).abs(),
-                    large_size + small_size,
-                    [large_group, small_group],
-                )
+        let exchanges = large_groups.iter().flat_map(|&(large_group, large)| {
+            small_groups.iter().map(move |&(small_group, small)| {
+                let rest = difference - (large - small) - (large - small);
+                (rest.compute_length(min_gain).to_bits(), large + small, [large_group, small_group])
             })
         });
-        exchanges.min().filter(|(rest, ..)| difference - rest >= min_gain).map(|(.., groups)| groups)
+        let (rest_bits, _, groups) = exchanges.min()?;
+        (difference.compute_length(min_gain) - f64::from_bits(rest_bits) >= 1.0).then_some(groups)
     }
 
     /// Starts both moves or neither, because one alone can leave the nodes further apart than before.
@@ -145,7 +199,16 @@ mod tests {
 
     /// Rebalances until no move is left, as if each completed at once. Returns their number.
     fn rebalance(metadata: &mut ClusterMetadata, get_bytes: impl Fn(u32) -> u64) -> usize {
-        let (goal, mut move_count) = (MoveGoal { rebalance: true, ..MoveGoal::default() }, 0);
+        rebalance_with_load(metadata, get_bytes, |_| 0)
+    }
+
+    fn rebalance_with_load(
+        metadata: &mut ClusterMetadata,
+        get_bytes: impl Fn(u32) -> u64,
+        get_rate: impl Fn(u32) -> u64,
+    ) -> usize {
+        let record_rates = metadata.list_placements().map(|(group, _)| (group, get_rate(group))).collect();
+        let (goal, mut move_count) = (MoveGoal { rebalance: true, record_rates, ..MoveGoal::default() }, 0);
         for _ in 0..1000 {
             let mut reports = create_healthy_reports(metadata);
             let replicas = reports.values_mut().flatten().flat_map(|status| &mut status.replicas);
@@ -192,6 +255,40 @@ mod tests {
         for node_id in [8, 9] {
             let gibibytes: u64 = list_groups(&metadata, node_id).into_iter().map(|group| get_bytes(group) >> 30).sum();
             assert!((80..=110).contains(&gibibytes), "node {node_id} has {gibibytes} GiB");
+        }
+    }
+
+    #[test]
+    fn busy_groups_and_large_ones_are_both_spread() {
+        let mut metadata = create_metadata(4, 64);
+        let busy_groups = BTreeSet::from_iter(list_groups(&metadata, 0).into_iter().take(8));
+        let large_groups = BTreeSet::from_iter(list_groups(&metadata, 1).into_iter().take(8));
+        let get_bytes = |group| if large_groups.contains(&group) { 20 << 30 } else { 1 << 20 };
+        let get_rate = |group| if busy_groups.contains(&group) { 5000 } else { 10 };
+        assert!(rebalance_with_load(&mut metadata, get_bytes, get_rate) <= 56);
+        for node_id in 0..8 {
+            let counts = [&busy_groups, &large_groups]
+                .map(|groups| list_groups(&metadata, node_id).intersection(groups).count());
+            assert_eq!(counts, [2, 2], "node {node_id}");
+        }
+        assert_eq!(rebalance_with_load(&mut metadata, get_bytes, get_rate), 0);
+    }
+
+    #[test]
+    fn low_or_indivisible_load_moves_nothing() {
+        let mut metadata = create_metadata(4, 64);
+        let groups = list_groups(&metadata, 0);
+        assert_eq!(rebalance_with_load(&mut metadata, |_| 1 << 30, |group| 50 * u64::from(groups.contains(&group))), 0);
+        assert_eq!(rebalance_with_load(&mut metadata, |_| 1 << 30, |group| if group == 0 { 100_000 } else { 10 }), 0);
+    }
+
+    #[test]
+    fn plans_end_for_any_sizes_and_loads() {
+        for seed in 0..50_u64 {
+            let draw = |salt: u64, group: u32| {
+                1 << ((seed * 31 + salt + u64::from(group)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 60)
+            };
+            rebalance_with_load(&mut create_metadata(6, 60), |group| draw(0, group) << 20, |group| draw(1000, group));
         }
     }
 }

@@ -274,6 +274,42 @@ async fn operator_finds_the_busiest_group_and_moves_it_and_its_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebalance_separates_two_busy_groups_of_equal_size() {
+    let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
+    let client = cluster.connect_client().await;
+    let metadata = client.get_metadata();
+    let is_on_node_0 = |group: &u32| metadata.list_placed_nodes(*group).any(|node_id| node_id == 0);
+    let busy_groups = Vec::from_iter((0..8).filter(is_on_node_0).take(2));
+    let loads = Vec::from_iter(busy_groups.iter().map(|&group| {
+        let (client, records) = (client.clone(), vec![NewRecord::put("", ""); 200]);
+        tokio::spawn(async move {
+            loop {
+                client
+                    .append(AppendRequest { group: Some(group), ..AppendRequest::new(records.clone()) })
+                    .await
+                    .unwrap();
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        })
+    }));
+    assert_eq!(run_cluster_command(&cluster, "rebalance --load-window 0s").unwrap()["move_count"], 0);
+    // A busy machine can stall the load for half of the window.
+    let is_separated = async || {
+        run_cluster_command(&cluster, "rebalance").unwrap();
+        let groups = cluster.get_status().await.unwrap().available_groups;
+        let [first, second] = [0, 1].map(|index| groups.iter().find(|group| group.group == busy_groups[index]));
+        first
+            .zip(second)
+            .is_some_and(|(first, second)| first.node_ids.iter().all(|node_id| !second.node_ids.contains(node_id)))
+    };
+    wait_until("the busy groups to share no node", CONDITION_TIMEOUT, is_separated).await.unwrap();
+    for load in loads {
+        load.abort();
+        assert!(load.await.unwrap_err().is_cancelled());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn leader_rack_moves_the_leaders_under_load_and_outlasts_a_drain() {
     let cluster = TestCluster::start_with_options(&create_options(4, 8, create_setup_without_timeouts())).await;
     assert_eq!(run_cluster_command(&cluster, "leader-rack").unwrap()["leader_rack"], Value::Null);

@@ -7,6 +7,7 @@ mod init;
 mod leader_rack;
 mod moves;
 mod rebuild_store;
+mod record_rates;
 mod recover;
 mod restart_waves;
 mod retention;

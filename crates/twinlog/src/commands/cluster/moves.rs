@@ -1,6 +1,6 @@
 //! The `twinlog cluster` commands that move replicas: those for nodes, racks and groups, and the rebalance.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::slice;
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ use twinlog_cluster::{
 use twinlog_proto::v1::{ClusterMetadata, GroupPlacement, NodeInfo, NodeState};
 
 use super::StoreArguments;
+use super::record_rates::measure_record_rates;
 use super::status::format_group_list;
 use crate::arguments::OutputArguments;
 use crate::output::{print_json, print_line};
@@ -121,6 +122,9 @@ pub struct MoveOptions {
     /// Fail if moves remain and none starts or copies data for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
+    /// How long a rebalance first measures the write rate of each group. With 0s it ignores the load
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = humantime::parse_duration)]
+    load_window: Duration,
     #[command(flatten)]
     store: StoreArguments,
 }
@@ -200,7 +204,10 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     | Command::MoveLeader { options, .. }
     | Command::Rebalance { options }) = &command;
     let editor = options.store.create_checked_editor().await?;
-    let procedure = create_procedure(&command, &editor).await?;
+    let mut procedure = create_procedure(&command, &editor).await?;
+    if procedure.goal.rebalance {
+        procedure.goal.record_rates = measure_load(&editor, options.load_window).await?;
+    }
     let mut planned_count = 1;
     // The preview costs a report from every node.
     if options.dry_run || procedure.goal.requested_move.is_none() {
@@ -230,7 +237,9 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
         // Large groups with one copy are rebuilt on many nodes. The new node gets its share once they are paired.
         let groups = editor.load_metadata().await?.metadata.groups;
         if count_replicas(&groups, new_node_id) + 1 < count_replicas(&previous_groups, node_id) {
-            wait_for_moves(&editor, &MoveGoal { rebalance: true, ..procedure.goal.clone() }, options, 1).await?;
+            let record_rates = measure_load(&editor, options.load_window).await?;
+            wait_for_moves(&editor, &MoveGoal { rebalance: true, record_rates, ..procedure.goal.clone() }, options, 1)
+                .await?;
         }
     }
     let leaving_node_ids = procedure.list_leaving_nodes();
@@ -254,6 +263,19 @@ pub async fn run(command: Command, output: OutputArguments) -> anyhow::Result<()
     } else {
         print_line(format_args!("done: {move_count} replicas moved, metadata version {}", metadata.version))
     }
+}
+
+/// Returns the lower of each group's records per second in the two halves of `window`, so that one burst moves nothing.
+async fn measure_load(editor: &ClusterEditor, window: Duration) -> anyhow::Result<BTreeMap<u32, u64>> {
+    if window.is_zero() {
+        return Ok(BTreeMap::new());
+    }
+    let fetch_status =
+        async || editor.load_cluster().await.map(|(stored, reports)| summarize_reports(&stored.metadata, &reports));
+    let (_, first_rates) = measure_record_rates(window / 2, fetch_status).await?;
+    let (_, mut rates) = measure_record_rates(window / 2, fetch_status).await?;
+    rates.iter_mut().for_each(|(group, rate)| *rate = first_rates.get(group).map_or(*rate, |first| *first.min(rate)));
+    Ok(rates)
 }
 
 /// Fails unless each of `node_ids` is removed, or is draining and empty. Another command may have ended its drain.

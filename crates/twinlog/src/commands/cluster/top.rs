@@ -1,12 +1,12 @@
 //! `twinlog cluster top`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::Serialize;
 use twinlog_cluster::{AdminClient, AvailableGroup};
 
+use super::record_rates::measure_record_rates;
 use super::status::format_size;
 use crate::arguments::{ClusterArguments, OutputArguments};
 use crate::output::{print_json, print_line};
@@ -33,18 +33,12 @@ struct GroupRow<'a> {
 pub async fn run(arguments: Arguments, output: OutputArguments) -> anyhow::Result<()> {
     let endpoints = arguments.cluster.resolve_endpoints()?;
     let admin = AdminClient::new(arguments.cluster.create_network()?);
-    let first_groups = admin.get_cluster_status(&endpoints).await?.available_groups;
-    let start_time = Instant::now();
-    tokio::time::sleep(SAMPLE_INTERVAL).await;
-    let groups = admin.get_cluster_status(&endpoints).await?.available_groups;
-    let elapsed_s = start_time.elapsed().as_secs_f64();
-
-    let first_offsets: BTreeMap<u32, u64> = first_groups.iter().map(|group| (group.group, group.end_offset)).collect();
-    let mut rows = Vec::new();
-    for group in &groups {
-        let record_count = first_offsets.get(&group.group).map_or(0, |offset| group.end_offset.saturating_sub(*offset));
-        rows.push(GroupRow { group, records_per_second: (record_count as f64 / elapsed_s).ceil() as u64 });
-    }
+    let (status, rates) =
+        measure_record_rates(SAMPLE_INTERVAL, async || admin.get_cluster_status(&endpoints).await).await?;
+    let get_rate = |group: &AvailableGroup| rates.get(&group.group).copied().unwrap_or(0);
+    let mut rows = Vec::from_iter(
+        status.available_groups.iter().map(|group| GroupRow { group, records_per_second: get_rate(group) }),
+    );
     let row_count = arguments.count.min(rows.len());
     rows.sort_by_key(|row| Reverse(row.group.stored_bytes));
     let largest = rows[..row_count].to_vec();
