@@ -169,7 +169,8 @@ def check_backup(checker):
         if event["status"] and not event.get("may_fail") and checker.loss_time == float("inf"):
             checker.report("failed_" + event["kind"], str(event))
     for event in checker.list_events("failed_compaction") + checker.list_events("failed_statement"):
-        if checker.loss_time == float("inf"):
+        is_clock_behind = "in the future" in event["error"] and checker.clock_time < event["end"]
+        if checker.loss_time == float("inf") and not is_clock_behind:
             checker.report(event["kind"], str(event))
     if events and not any(event["status"] for event in checker.list_events("backup_run")):
         check_backup_rows(checker)

@@ -557,7 +557,8 @@ class ProcessCluster:
     def start_minio(self, client_port=MINIO_PORT):
         """Starts MinIO on MINIO_PORT. The nodes connect to client_port, which can belong to a proxy."""
         (self.directory / "minio" / "witness").mkdir(parents=True, exist_ok=True)
-        (self.directory / "password").write_text("test-password")
+        if not (self.directory / "password").exists():  # A starting node would find it empty.
+            (self.directory / "password").write_text("test-password")
         address = f"{self.host}:{self.MINIO_PORT}"
         self.start_process(
             "minio",
