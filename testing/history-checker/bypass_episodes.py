@@ -77,6 +77,25 @@ class BypassEpisodes:
             kinds = self.random.choice([SHORT_FAULTS, ["kill", "pause", "reboot"], self.draw_faults()])
             self.run_faults(kinds, 12, max_duration_s=3)
 
+    def run_bypass_loss(self):
+        """Loses the disks of a bypassing leader and its holder, after its peer has fallen behind. The repair must be complete."""
+        self.stop_commands()
+        peer, placements = self.random.choice(self.node_ids), list(map(set, self.list_placements()))
+        with self.slow_down_node(peer) as bypasses:
+            # No group may lose both replicas.
+            if not (pairs := [list(pair) for pair in bypasses if set(pair) not in placements]):
+                return
+            nodes = self.random.choice(pairs)
+            time.sleep(self.random.choice([0, 2]))
+            with self.keep_rules("cut_link", self.create_link_rules(nodes[:1], [peer])):
+                time.sleep(self.random.choice([0.05, 0.2, 1, 4]))
+                self.stop_nodes(nodes, True)
+        for node in nodes:
+            self.replace_directory(f"node-{node}", False)
+        time.sleep(self.random.choice([0, 3]))
+        self.start_nodes(nodes)
+        self.recover_if_needed(nodes)
+
     def run_bypass(self):
         """Injects one fault into a group that bypasses its peer. As in a pair, it must lose nothing, and need no operator."""
         self.stop_commands()
