@@ -147,3 +147,7 @@ The run also showed [that lightly loaded nodes populate huge pages](../node/huge
 ## Settings of the relays, on 28 machines
 
 **Question.** Which number of relays, budget and spacing gives the shortest wait on each store, with real round trips? `measure_records` plays 300 leading nodes. The results are with [the relays](../witness/parallel-relay-reads.md).
+
+## Backup and restore on 112 machines
+
+**Question.** Do 16 processes with their own disks reach 80% of linear scaling? The results are with [the divided backup](../ledger/divided-backup.md).
