@@ -18,6 +18,8 @@ const FREED_BYTES_PER_CHARGED_BYTE: u64 = 2;
 #[derive(Default)]
 pub(crate) struct StepMeter {
     max_step_bytes: u64,
+    /// By how much the current step may exceed `max_step_bytes`.
+    extra_bytes: AtomicU64,
     step_bytes: AtomicU64,
     is_suspended: AtomicBool,
 }
@@ -30,12 +32,13 @@ impl StepMeter {
     }
 
     fn yield_if_due(&self) -> impl Future<Output = ()> + use<> {
-        let mut is_due = self.step_bytes.load(Relaxed) >= self.max_step_bytes;
+        let mut is_due = self.step_bytes.load(Relaxed) >= self.max_step_bytes + self.extra_bytes.load(Relaxed);
         poll_fn(move |_| if mem::take(&mut is_due) { Poll::Pending } else { Poll::Ready(()) })
     }
 
     /// Runs one step of the job that uses this meter. Returns its result and the bytes that it has charged.
-    pub fn run_step<F: Future + ?Sized>(&self, job: Pin<&mut F>) -> (Poll<F::Output>, u64) {
+    pub fn run_step<F: Future + ?Sized>(&self, job: Pin<&mut F>, extra_bytes: u64) -> (Poll<F::Output>, u64) {
+        self.extra_bytes.store(extra_bytes, Relaxed);
         self.is_suspended.store(false, Relaxed);
         let result = job.poll(&mut Context::from_waker(Waker::noop()));
         self.is_suspended.store(true, Relaxed);

@@ -78,7 +78,6 @@ enum JobOutput {
 
 /// A background job between two steps.
 struct PacedJob {
-    class: IoClass,
     name: &'static str,
     meter: Arc<StepMeter>,
     future: Pin<Box<dyn Future<Output = Completion> + Send>>,
@@ -117,7 +116,7 @@ impl JobQueue {
         let disk = PacedDisk::new(self.disk.clone());
         let (meter, work) = (disk.get_meter().clone(), work(disk));
         let future = Box::pin(async move { work.await.into() });
-        self.scheduler.push_job(class, PacedJob { class, name, meter, future });
+        self.scheduler.push_job(class, PacedJob { name, meter, future });
     }
 
     /// Queues a job that drops `value`, which would take too long on the caller's thread.
@@ -134,7 +133,7 @@ impl JobQueue {
         while let Some((mut job, permit)) = self.scheduler.poll_step(timers.get_time()) {
             let name = job.name;
             let work = Box::new(move || {
-                let (result, byte_count) = job.meter.run_step(job.future.as_mut());
+                let (result, byte_count) = job.meter.run_step(job.future.as_mut(), permit.extra_bytes);
                 JobOutput::Step { job, permit, byte_count, result }
             });
             self.jobs.push(Job { class: JobClass::Background, name, work });
@@ -154,12 +153,11 @@ impl JobQueue {
         match *result.output {
             JobOutput::Finished(completion) => completion,
             JobOutput::Step { job, permit, byte_count, result } => {
-                self.scheduler.finish_step(permit, byte_count);
-                if let Poll::Ready(completion) = result {
-                    return Some(completion);
+                self.scheduler.finish_step(permit, byte_count, result.is_pending().then_some(job));
+                match result {
+                    Poll::Ready(completion) => Some(completion),
+                    Poll::Pending => None,
                 }
-                self.scheduler.push_job(job.class, job);
-                None
             }
         }
     }

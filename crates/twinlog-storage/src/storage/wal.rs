@@ -26,6 +26,8 @@ use crate::{Event, JobClass, PAGE_BYTES, StorageError, WriteSequence};
 /// After this long without a write, an empty frame marks the last one as complete. Without it,
 /// a lost sector of that frame would look like a torn write after a reboot.
 const IDLE_FRAME_DELAY: Duration = Duration::from_secs(1);
+/// A WAL file is small if its formatting takes at most this many steps.
+const MAX_SMALL_FILE_STEP_COUNT: u64 = 4;
 /// A batch buffer that has grown beyond this is not reused.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 
@@ -467,7 +469,10 @@ impl Wal {
             let result = async { file?.format_sectors(&disk, 0).await }.await;
             WalCompletion::FilePrepared { inherited, result }
         };
-        context.jobs.start_paced_job(IoClass::Checkpoint, "prepare WAL file", prepare);
+        // Only a busy node has large files, and those would take most of the rate that its checkpoints need.
+        let is_large = size > MAX_SMALL_FILE_STEP_COUNT * context.disk.config.step_bytes;
+        let class = if is_large { IoClass::WalFile } else { IoClass::Checkpoint };
+        context.jobs.start_paced_job(class, "prepare WAL file", prepare);
     }
 
     /// Inserts and logs `replica`, once for each sequence up to that of its checkpoint.

@@ -19,7 +19,9 @@ use crate::StorageConfig;
 /// The kinds of background I/O, in descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IoClass {
-    /// Checkpoints, manifests and new WAL files. Appends stop if these fall behind.
+    /// The formatting of large WAL files. If it falls behind, each flush first formats its own pages.
+    WalFile,
+    /// Checkpoints, manifests and small WAL files. Appends stop if these fall behind.
     Checkpoint,
     /// Loads of key filters. Lookups read the disk until these are done.
     KeyFilters,
@@ -30,11 +32,22 @@ pub(crate) enum IoClass {
     Scrub,
 }
 
-const IO_CLASSES: [IoClass; 5] =
-    [IoClass::Checkpoint, IoClass::KeyFilters, IoClass::Transfer, IoClass::Compaction, IoClass::Scrub];
+const IO_CLASSES: [IoClass; 6] = [
+    IoClass::WalFile,
+    IoClass::Checkpoint,
+    IoClass::KeyFilters,
+    IoClass::Transfer,
+    IoClass::Compaction,
+    IoClass::Scrub,
+];
+
+/// The longest delay of a step that the step makes up for. It bounds the time for which a step keeps its thread.
+const MAX_STEP_DELAY: Duration = Duration::from_millis(200);
 
 /// Bytes per second, reads and writes together.
 struct ClassRates {
+    /// The part of `guaranteed` with which the class keeps up with the appends.
+    required: u64,
     guaranteed: u64,
     limit: u64,
 }
@@ -42,16 +55,21 @@ struct ClassRates {
 impl IoClass {
     fn compute_rates(self, config: &StorageConfig, demand: u64) -> ClassRates {
         let (compaction, transfer) = (config.compaction_bytes_per_second, config.transfer_bytes_per_second);
-        let (guaranteed, limit) = match self {
-            Self::Checkpoint => (demand.max(compaction / 2), (demand / 3 * 4).max(compaction)),
-            Self::KeyFilters => (transfer / 8, transfer / 2),
-            // A node may both send and receive, and each must outpace the appends.
-            Self::Transfer => (transfer / 16 + 2 * demand, transfer),
+        let required = match self {
+            Self::Checkpoint => demand,
+            // A WAL file can have each page twice. A node may both send and receive, and each must outpace the appends.
             // A rewrite reads and writes each byte, and can do so more than once.
-            Self::Compaction => ((2 * demand).max(compaction), (4 * demand).max(compaction.saturating_mul(2))),
+            Self::WalFile | Self::Transfer | Self::Compaction => 2 * demand,
+            Self::KeyFilters | Self::Scrub => 0,
+        };
+        let (guaranteed, limit) = match self {
+            Self::WalFile | Self::Checkpoint => (required.max(compaction / 2), (required / 3 * 4).max(compaction)),
+            Self::KeyFilters => (transfer / 8, transfer / 2),
+            Self::Transfer => (transfer / 16 + required, transfer),
+            Self::Compaction => (required.max(compaction), (2 * required).max(compaction.saturating_mul(2))),
             Self::Scrub => (config.scrub_bytes_per_second / 4, config.scrub_bytes_per_second),
         };
-        ClassRates { guaranteed, limit }
+        ClassRates { required: required.min(limit), guaranteed, limit }
     }
 }
 
@@ -60,14 +78,29 @@ pub(crate) struct StepPermit {
     class: IoClass,
     is_guaranteed: bool,
     estimated_bytes: u64,
+    start_time: MonotonicTime,
+    /// What the step may do beyond `step_bytes`, because its class has left that much of its required rate unused. Each
+    /// step waits for an iteration of the event loop, so steps of a fixed size would fall behind on a busy node.
+    pub extra_bytes: u64,
 }
 
 struct ClassQueue<T> {
-    jobs: VecDeque<T>,
-    /// A moving average of the size of a step.
+    /// Each job with the start of its previous step.
+    jobs: VecDeque<(T, Option<MonotonicTime>)>,
+    /// A moving average of the size of a step, without its extra bytes.
     estimated_bytes: u64,
+    required_bytes_per_second: u64,
     guaranteed: TokenBucket,
     limit: TokenBucket,
+}
+
+impl<T> ClassQueue<T> {
+    /// Returns what the class should have done since `previous_time`, unless that is a small part of `step_bytes`.
+    fn count_overdue_bytes(&self, now: MonotonicTime, previous_time: MonotonicTime, step_bytes: u64) -> u64 {
+        let delay = now.duration_since(previous_time.max(self.guaranteed.get_zero_time())).min(MAX_STEP_DELAY);
+        let byte_count = (self.required_bytes_per_second as f64 * delay.as_secs_f64()) as u64;
+        if byte_count < step_bytes / 2 { 0 } else { byte_count }
+    }
 }
 
 /// Decides when each suspended job of type `T` takes its next step. The jobs of a class are served round-robin.
@@ -77,6 +110,7 @@ pub(crate) struct IoScheduler<T> {
     spare_rate: SpareRate,
     spare: TokenBucket,
     max_spare_bytes_per_second: u64,
+    step_bytes: u64,
     deadline: Option<MonotonicTime>,
 }
 
@@ -85,6 +119,7 @@ impl<T> IoScheduler<T> {
         let create_queue = |_| ClassQueue {
             jobs: VecDeque::new(),
             estimated_bytes: config.step_bytes,
+            required_bytes_per_second: 0,
             guaranteed: TokenBucket::default(),
             limit: TokenBucket::default(),
         };
@@ -94,6 +129,7 @@ impl<T> IoScheduler<T> {
             spare_rate: SpareRate::default(),
             spare: TokenBucket::default(),
             max_spare_bytes_per_second: config.transfer_bytes_per_second,
+            step_bytes: config.step_bytes,
             deadline: None,
         };
         scheduler.set_demand(MonotonicTime(0), config, 0);
@@ -104,6 +140,7 @@ impl<T> IoScheduler<T> {
     pub fn set_demand(&mut self, now: MonotonicTime, config: &StorageConfig, bytes_per_second: u64) {
         for (class, queue) in IO_CLASSES.into_iter().zip(&mut self.queues) {
             let rates = class.compute_rates(config, bytes_per_second.min(u64::MAX / 4));
+            queue.required_bytes_per_second = rates.required;
             queue.guaranteed.set_rate(now, rates.guaranteed);
             queue.limit.set_rate(now, rates.limit);
         }
@@ -122,9 +159,9 @@ impl<T> IoScheduler<T> {
         self.deadline
     }
 
-    /// Queues `job` for its first or next step.
+    /// Queues `job` for its first step.
     pub fn push_job(&mut self, class: IoClass, job: T) {
-        self.queues[class as usize].jobs.push_back(job);
+        self.queues[class as usize].jobs.push_back((job, None));
         self.waiting_job_count += 1;
     }
 
@@ -144,10 +181,12 @@ impl<T> IoScheduler<T> {
             if start_time <= now {
                 self.waiting_job_count -= 1;
                 let (is_guaranteed, estimated_bytes) = (guaranteed_time <= now, queue.estimated_bytes);
+                let (job, previous_time) = queue.jobs.pop_front()?;
+                let extra_bytes = previous_time.map_or(0, |time| queue.count_overdue_bytes(now, time, self.step_bytes));
                 let source = if is_guaranteed { &mut queue.guaranteed } else { &mut self.spare };
                 source.charge_bytes(now, estimated_bytes);
                 queue.limit.charge_bytes(now, estimated_bytes);
-                return queue.jobs.pop_front().map(|job| (job, StepPermit { class, is_guaranteed, estimated_bytes }));
+                return Some((job, StepPermit { class, is_guaranteed, estimated_bytes, start_time: now, extra_bytes }));
             }
             is_spare_rate_claimed |= limit_time < start_time;
             deadline = deadline.min(start_time);
@@ -159,9 +198,12 @@ impl<T> IoScheduler<T> {
         None
     }
 
-    /// Charges the `byte_count` bytes of a step that has ended.
-    pub fn finish_step(&mut self, permit: StepPermit, byte_count: u64) {
+    /// Charges the `byte_count` bytes of a step that has ended, and queues its `job` if that has another step.
+    pub fn finish_step(&mut self, permit: StepPermit, byte_count: u64, job: Option<T>) {
         let queue = &mut self.queues[permit.class as usize];
+        self.waiting_job_count += usize::from(job.is_some());
+        queue.jobs.extend(job.map(|job| (job, Some(permit.start_time))));
+        let byte_count = byte_count.saturating_sub(permit.extra_bytes);
         queue.estimated_bytes = (3 * queue.estimated_bytes + byte_count) / 4;
         queue.limit.correct_charge(permit.estimated_bytes, byte_count);
         let source = if permit.is_guaranteed { &mut queue.guaranteed } else { &mut self.spare };

@@ -20,6 +20,10 @@ pub(super) struct TokenBucket {
 }
 
 impl TokenBucket {
+    pub fn get_zero_time(&self) -> MonotonicTime {
+        self.zero_time
+    }
+
     /// Returns from when the next work may start.
     pub fn get_ready_time(&self) -> MonotonicTime {
         subtract_duration(self.zero_time, MAX_BURST)
@@ -28,7 +32,7 @@ impl TokenBucket {
     /// Applies `bytes_per_second` from `now`, also to the debt.
     pub fn set_rate(&mut self, now: MonotonicTime, bytes_per_second: u64) {
         let previous_rate = std::mem::replace(&mut self.bytes_per_second, bytes_per_second.max(1));
-        if previous_rate != self.bytes_per_second {
+        if previous_rate != self.bytes_per_second && self.zero_time > now {
             let debt = self.zero_time.duration_since(now);
             self.zero_time = now + debt.mul_f64(previous_rate as f64 / self.bytes_per_second as f64);
         }
