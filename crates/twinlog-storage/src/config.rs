@@ -9,10 +9,12 @@ pub struct StorageConfig {
     pub memory_budget_bytes: u64,
     /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
     pub checkpoint_bytes: u64,
-    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`, or an eighth of the
-    /// budget if that is less. Both count one copy of a mirrored file.
+    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`, or a sixteenth of the
+    /// budget if that is less. A file takes twice its limit, which is the size of one copy if it is mirrored.
     pub min_wal_file_bytes: u64,
     pub max_wal_file_bytes: u64,
+    /// From this mean size of a flush, the next WAL file has parity instead of a second copy of each page.
+    pub min_striped_flush_bytes: u64,
     /// The size up to which a group's segments are merged.
     pub segment_bytes: u64,
     /// The unit of checksums and reads within a segment.
@@ -63,7 +65,8 @@ impl Default for StorageConfig {
             memory_budget_bytes: 1_000_000_000,
             checkpoint_bytes: 64 << 20,
             min_wal_file_bytes: 256 << 10,
-            max_wal_file_bytes: 16 << 20,
+            max_wal_file_bytes: 8 << 20,
+            min_striped_flush_bytes: 6 << 10,
             segment_bytes: 16 << 20,
             block_bytes: 8 << 10,
             index_page_bytes: 4 << 10,
@@ -124,7 +127,7 @@ impl StorageConfig {
 
     /// Returns the size of the largest new WAL file. It follows the budget, because recovery holds whole files in memory.
     pub(crate) fn get_max_wal_file_bytes(&self) -> u64 {
-        self.max_wal_file_bytes.min(self.memory_budget_bytes / 8).max(self.min_wal_file_bytes)
+        self.max_wal_file_bytes.min(self.memory_budget_bytes / 16).max(self.min_wal_file_bytes)
     }
 
     /// Returns the size from which a segment has a file of its own.
@@ -162,6 +165,7 @@ impl StorageConfig {
             ("checkpoint_bytes", self.checkpoint_bytes, 1 << 10, 1 << 30),
             ("min_wal_file_bytes", self.min_wal_file_bytes, 4 << 10, 1 << 30),
             ("max_wal_file_bytes", self.max_wal_file_bytes, self.min_wal_file_bytes, 1 << 30),
+            ("min_striped_flush_bytes", self.min_striped_flush_bytes, 0, 1 << 30),
             ("segment_bytes", self.segment_bytes, 1 << 10, 256 << 20),
             ("block_bytes", self.block_bytes, 64, 1 << 20),
             ("index_page_bytes", self.index_page_bytes, 256, 32 << 10),

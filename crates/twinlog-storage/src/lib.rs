@@ -28,7 +28,7 @@ pub use disk::tail_chain::decode_tail_link_bytes;
 pub use error::{OpenError, StorageError};
 pub use file_system::{
     DiskFaults, DiskImage, FaultyFileSystem, File, FileSystem, OpenMode, PAGE_BYTES, RealFileSystem, SharedFileSystem,
-    SimulatedFileSystem, is_mirrored_page,
+    SimulatedFileSystem, find_redundant_position, is_mirrored_page,
 };
 pub use memory::{CommitPrefetchStep, GroupLog};
 pub use migration::{migrate_directory, read_offline_node_file};

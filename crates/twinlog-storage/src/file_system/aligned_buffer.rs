@@ -78,6 +78,12 @@ impl AlignedBuffer {
         Ok(())
     }
 
+    /// Drops the buffered bytes, and continues at `file_position`.
+    pub fn restart_at(&mut self, file_position: u64) {
+        self.allocation.truncate(self.start);
+        self.file_position = file_position;
+    }
+
     fn drop_whole_pages(&mut self) {
         const MAX_RETAINED_BYTES: usize = 4 << 20;
         let length = self.get_length() / PAGE_BYTES * PAGE_BYTES;

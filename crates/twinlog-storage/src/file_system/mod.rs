@@ -13,7 +13,7 @@ use std::{io, sync::Arc};
 pub(crate) use aligned_buffer::AlignedBuffer;
 pub use faulty::{DiskFaults, FaultyFileSystem};
 pub use real::RealFileSystem;
-pub use simulated::{DiskImage, SimulatedFileSystem, is_mirrored_page};
+pub use simulated::{DiskImage, SimulatedFileSystem, find_redundant_position, is_mirrored_page};
 
 /// The alignment of the position, length and address of a write to a file that is open for direct I/O.
 pub const PAGE_BYTES: usize = 4096;

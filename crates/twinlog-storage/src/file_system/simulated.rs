@@ -225,11 +225,12 @@ impl SimulatedFileSystem {
             image.0.into_iter().map(|(name, contents)| (name, Arc::new(Mutex::new(create_inode(contents))))).collect();
     }
 
-    /// Inverts one bit of the byte at `position`, in both copies if a WAL file has two. Returns false if there is no such byte.
+    /// Inverts one bit of the byte at `position`, and in the copy or the parity that a WAL file has of it. Returns false if there is no such byte.
     pub fn flip_bit(&self, name: &str, position: usize) -> bool {
         let Ok(inode) = lock(&self.disk).get_inode(name) else { return false };
-        if name.ends_with(".wal") && is_mirrored_page(&lock(&inode).contents, position) {
-            self.flip_bit_of_one_copy(name, position ^ PAGE_BYTES);
+        let redundant_position = find_redundant_position(&lock(&inode).contents, position);
+        if let Some(position) = redundant_position.filter(|_| name.ends_with(".wal")) {
+            self.flip_bit_of_one_copy(name, position);
         }
         self.flip_bit_of_one_copy(name, position)
     }
@@ -239,6 +240,17 @@ impl SimulatedFileSystem {
         let Ok(inode) = lock(&self.disk).get_inode(name) else { return false };
         lock(&inode).contents.get_mut(position).map(|byte| *byte ^= 1 << (position % 8)).is_some()
     }
+}
+
+/// Returns where the WAL file with `contents` has the other copy or the parity of the byte at `position`.
+pub fn find_redundant_position(contents: &[u8], position: usize) -> Option<usize> {
+    // The low bits of a striped sector's trailer are its role, and then the distance to its parity in pages.
+    let read_trailer = |position: usize| contents.get((position / SECTOR_BYTES + 1) * SECTOR_BYTES - 8).copied();
+    let data_trailer = read_trailer(position).filter(|trailer| trailer & 3 == 1);
+    let parity_position = data_trailer
+        .map(|trailer| position + usize::from(trailer >> 2 & 15) * PAGE_BYTES)
+        .filter(|position| read_trailer(*position).is_some_and(|trailer| trailer & 3 == 2));
+    is_mirrored_page(contents, position).then_some(position ^ PAGE_BYTES).or(parity_position)
 }
 
 /// Returns whether the page of `position` in the WAL file with `contents` has an equal copy, at `position ^ PAGE_BYTES`.

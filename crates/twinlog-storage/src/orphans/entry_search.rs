@@ -8,7 +8,10 @@ use twinlog_state_machine::{get_entry_offsets, verify_entry, visit_index_rows};
 
 use crate::codec::{Decoder, decode_entries};
 use crate::disk::{layout::losses::Losses, pacing::PacedDisk};
-use crate::wal::{self, sectors::FileEncoding};
+use crate::wal::{
+    self,
+    sectors::{FileEncoding, has_stripe},
+};
 use crate::{OpenMode, PAGE_BYTES};
 
 /// The four varints before the command of an entry.
@@ -68,12 +71,29 @@ fn has_intact_data(entry: &Entry) -> bool {
 pub(super) async fn may_have_entries(disk: &PacedDisk, name: &str, lost_entries: &[LostEntries]) -> io::Result<bool> {
     // Only the magic in the node file, which may be lost, tells the encoding of a WAL file.
     let is_wal_file = name.split('.').nth(1) == Some(wal::FILE_EXTENSION);
+    // An entry can span a parity page, and be intact only by the parity.
+    if is_wal_file && is_striped_file(disk, name).await? {
+        return Ok(true);
+    }
     let wal_copies = [(FileEncoding::Sectors, 0), (FileEncoding::Mirrored, 0), (FileEncoding::Mirrored, 1)];
     let copies = [(FileEncoding::Plain, 0)].into_iter().chain(wal_copies.into_iter().filter(|_| is_wal_file));
     for (encoding, copy_index) in copies {
         if search_file(disk, name, encoding, copy_index, lost_entries).await? {
             return Ok(true);
         }
+    }
+    Ok(false)
+}
+
+async fn is_striped_file(disk: &PacedDisk, name: &str) -> io::Result<bool> {
+    let file = disk.file_system.open_file(name, OpenMode::Read)?;
+    let (size, step_bytes) = (file.get_size()?, disk.config.step_bytes.next_multiple_of(PAGE_BYTES as u64));
+    for start in (0..size).step_by(step_bytes as usize) {
+        let bytes = FileEncoding::Plain.read_copy(&*file, size, 0, start..start + step_bytes + PAGE_BYTES as u64)?;
+        if has_stripe(&bytes) {
+            return Ok(true);
+        }
+        disk.pace_bytes(step_bytes).await;
     }
     Ok(false)
 }

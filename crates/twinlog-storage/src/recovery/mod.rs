@@ -7,11 +7,11 @@ mod replay;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use twinlog_consensus::BootId;
 
 use self::replay::{Replay, ReplayResult};
 use crate::disk::key_cache::KeyCache;
@@ -24,9 +24,9 @@ use crate::disk::{Disk, data_file, parse_file_number};
 use crate::file_system::{add_file_name, is_file_error};
 use crate::memory::ReplicaTable;
 use crate::wal::format::FRAME_HEADER_BYTES;
-use crate::wal::reader::{WalReader, WalTail};
+use crate::wal::reader::WalReader;
 use crate::wal::restart_marker::RestartMarker;
-use crate::wal::sectors::{FileDecoder, FileEncoding, SectorValidity};
+use crate::wal::sectors::{FileDecoder, SectorValidity};
 use crate::wal::writer::WalFileInfo;
 use crate::{
     DecodeError, OpenError, OpenMode, PAGE_BYTES, SharedFileSystem, StorageConfig, StoredVersion, WriteSequence, wal,
@@ -41,7 +41,10 @@ pub(crate) struct RecoveredDirectory {
     pub wal_start: WalStart,
     /// In ascending order of number.
     pub wal_files: Vec<WalFileInfo>,
-    pub wal_tail: Option<WalTail>,
+    /// The process that has written the last frame, or 0.
+    pub writer_boot_id: BootId,
+    /// Where the WAL continues after its last frame, unless a file is defective.
+    pub wal_end: WalEnd,
     /// Set if the absence, the size or a sector checksum of a WAL file up to this one shows that writes may be lost.
     pub last_defective_file_number: Option<u64>,
     pub last_sequence: WriteSequence,
@@ -49,6 +52,21 @@ pub(crate) struct RecoveredDirectory {
     pub has_corruption: bool,
     /// True if writes of unknown groups were lost.
     pub has_gap: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct WalEnd {
+    pub file_number: u64,
+    /// The start of the page in which the file's last frame starts.
+    pub position: u64,
+    /// The stream from `position` to the end of that frame.
+    pub bytes: Vec<u8>,
+}
+
+impl WalEnd {
+    pub fn new_at_file_start(file_number: u64) -> Self {
+        Self { file_number, ..Self::default() }
+    }
 }
 
 pub(crate) fn recover_directory(
@@ -115,18 +133,16 @@ pub(crate) fn recover_directory(
             );
             has_single_copy_write = true;
         }
-        if file.encoding.has_trailers() {
-            validities.insert(file.number, validity);
-        }
+        validities.insert(file.number, validity);
     }
     let has_corrupt_end = reader.list_end_ranges(wal_start.file_number).any(|(file_number, range)| {
-        validities.get(&file_number).map_or(reader.has_end_frame(), |validity| !validity.is_range_valid(range))
+        let validity = validities.get(&file_number).filter(|validity| validity.get_encoding().has_trailers());
+        validity.map_or(reader.has_end_frame(), |validity| !validity.is_range_valid(range))
     });
     let first_number = reader.get_last_file_number().unwrap_or(wal_start.file_number);
     unreadable_pages.retain(|page| !page.has_valid_copy(&validities));
     let may_hide_last_frames = unreadable_pages.iter().any(|page| {
-        let encoding = validities.get(&page.file_number).map(SectorValidity::get_encoding).unwrap_or_default();
-        let range = page.get_stream_range(encoding);
+        let range = validities[&page.file_number].get_page_range(page.position);
         let overlaps_header = |start| range.start < start + FRAME_HEADER_BYTES && start < range.end;
         page.file_number >= first_number
             && reader.find_next_frame_position(page.file_number).is_none_or(overlaps_header)
@@ -159,6 +175,15 @@ pub(crate) fn recover_directory(
     let last_defective_file_number =
         (may_lack_writes || has_corrupt_end).then(|| last_number.max(first_number + u64::from(reader.has_end_frame())));
     let (last_sequence, wal_tail) = reader.finish(durable_sequence, marker);
+    let writer_boot_id = wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
+    let wal_end = match wal_tail {
+        None => WalEnd::new_at_file_start(wal_start.file_number),
+        Some(tail) if tail.ends_file => WalEnd::new_at_file_start(tail.file_number + 1),
+        Some(tail) => {
+            let (position, bytes) = tail.extract_pages(&validities[&tail.file_number]);
+            WalEnd { file_number: tail.file_number, position, bytes }
+        }
+    };
     if let Some(UnreadablePage { error, position, .. }) = unreadable_pages.into_iter().next() {
         if !may_hide_last_frames && !replay.has_new_corruption() {
             tracing::warn!(%error, position, "ignoring unreadable pages of the WAL, which hold no needed write");
@@ -182,7 +207,8 @@ pub(crate) fn recover_directory(
         manifest_version,
         wal_start,
         wal_files,
-        wal_tail,
+        writer_boot_id,
+        wal_end,
         last_defective_file_number,
         last_sequence,
         has_corruption: has_corruption || has_single_copy_write,
@@ -198,24 +224,16 @@ struct UnreadablePage {
 
 impl UnreadablePage {
     fn has_valid_copy(&self, validities: &BTreeMap<u64, SectorValidity>) -> bool {
-        let Some(validity) = validities.get(&self.file_number) else { return false };
-        let is_mirrored = |validity: &SectorValidity| validity.get_encoding() == FileEncoding::Mirrored;
-        if is_mirrored(validity) {
-            return validity.is_range_valid(self.get_stream_range(FileEncoding::Mirrored));
+        let validity = &validities[&self.file_number];
+        let has_redundancy = |validity: &SectorValidity| validity.get_encoding().has_redundancy();
+        if has_redundancy(validity) {
+            return validity.is_range_valid(validity.get_page_range(self.position));
         }
-        // A file after a mirrored one is unused if the other page of the pair shows no mirrored write.
-        let other_range = get_page_range((self.position / PAGE_BYTES) ^ 1, FileEncoding::Sectors);
-        validities.range(..self.file_number).any(|(_, earlier)| is_mirrored(earlier))
-            && validity.is_range_valid(other_range)
+        // A file after one with redundancy is unused if the other page of the pair shows no write.
+        validity.get_encoding().has_trailers()
+            && validities.range(..self.file_number).any(|(_, earlier)| has_redundancy(earlier))
+            && validity.is_range_valid(validity.get_page_range(self.position ^ PAGE_BYTES))
     }
-
-    fn get_stream_range(&self, encoding: FileEncoding) -> Range<usize> {
-        get_page_range(self.position / PAGE_BYTES / encoding.get_copy_count() as usize, encoding)
-    }
-}
-
-fn get_page_range(page_index: usize, encoding: FileEncoding) -> Range<usize> {
-    page_index * encoding.get_page_capacity()..(page_index + 1) * encoding.get_page_capacity()
 }
 
 /// Returns the stream of `file`. The pages that it adds to `unreadable_pages` count as zeros.

@@ -16,7 +16,7 @@ use super::wal::Wal;
 use crate::disk::pacing::{PacedDisk, run_unpaced};
 use crate::disk::reserve_file;
 use crate::file_system::is_disk_full_error;
-use crate::recovery::{RecoveredDirectory, recover_directory};
+use crate::recovery::{RecoveredDirectory, WalEnd, recover_directory};
 use crate::wal::format::WalRecord;
 use crate::wal::restart_marker::RestartMarker;
 use crate::wal::start_history::StartHistory;
@@ -59,7 +59,7 @@ impl Storage {
             let manifest = directory.replicas.create_manifest(directory.wal_start, last_sequence);
             run_unpaced(manifest.write(&PacedDisk::new(directory.disk.clone())))?;
         }
-        let writer_boot_id = directory.wal_tail.as_ref().map_or(BootId(0), |tail| tail.boot_id);
+        let writer_boot_id = directory.writer_boot_id;
         let writer = resume_wal(&mut directory, options.boot_id)?;
         let is_file_unused = writer.get_position() == 0;
 
@@ -167,12 +167,10 @@ impl Storage {
 /// Returns a writer that continues after the last accepted frame.
 fn resume_wal(directory: &mut RecoveredDirectory, boot_id: BootId) -> Result<WalWriter, OpenError> {
     let disk = &directory.disk;
-    let (file_number, position, tail) = match (directory.last_defective_file_number, directory.wal_tail.take()) {
+    let WalEnd { file_number, position, bytes: tail } = match directory.last_defective_file_number {
         // The existing files must show their defect until a flush has made the status of the replicas durable.
-        (Some(number), _) => (number + 1, 0, Vec::new()),
-        (None, Some(tail)) if tail.ends_file => (tail.file_number + 1, 0, Vec::new()),
-        (None, Some(tail)) => (tail.file_number, tail.position, tail.bytes),
-        (None, None) => (directory.wal_start.file_number, 0, Vec::new()),
+        Some(number) => WalEnd::new_at_file_start(number + 1),
+        None => std::mem::take(&mut directory.wal_end),
     };
     let paced_disk = PacedDisk::new(disk.clone());
     let open_file = |new_size| match directory.wal_files.iter().find(|file| file.number >= file_number) {

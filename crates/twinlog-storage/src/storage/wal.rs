@@ -21,7 +21,7 @@ use crate::wal::format::WalRecord;
 use crate::wal::format_file_name;
 use crate::wal::sectors::FileEncoding;
 use crate::wal::writer::{Batch, FlushError, WalFile, WalFileInfo, WalWriter};
-use crate::{Event, JobClass, PAGE_BYTES, StorageError, WriteSequence};
+use crate::{ClusterVersion, Event, JobClass, PAGE_BYTES, StorageError, WriteSequence};
 
 /// After this long without a write, an empty frame marks the last one as complete. Without it,
 /// a lost sector of that frame would look like a torn write after a reboot.
@@ -30,6 +30,10 @@ const IDLE_FRAME_DELAY: Duration = Duration::from_secs(1);
 const MAX_SMALL_FILE_STEP_COUNT: u64 = 4;
 /// A batch buffer that has grown beyond this is not reused.
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
+/// The most that a record takes in a WAL file, as a multiple of its size. Striped files have only large flushes.
+const MAX_COPY_COUNT: u64 = 2;
+/// Each flush moves the mean size by this fraction of its difference to it.
+const FLUSH_SMOOTHING_DIVISOR: u64 = 16;
 
 pub(super) enum WalCompletion {
     /// `result` has the bytes written and the duration of the flush.
@@ -82,6 +86,8 @@ pub(super) struct Wal {
     first_needed_file_number: u64,
     /// The bytes of all records of this process, and an estimate for those that it recovered.
     logged_bytes: u64,
+    /// A moving average, which selects the encoding of the next file.
+    mean_flush_bytes: u64,
 }
 
 impl Wal {
@@ -112,6 +118,7 @@ impl Wal {
             lost_file_number: None,
             first_needed_file_number,
             logged_bytes,
+            mean_flush_bytes: 0,
         }
     }
 
@@ -125,7 +132,7 @@ impl Wal {
 
     /// Returns the space that records of `byte_count` bytes take in the WAL, and again in a segment.
     pub fn estimate_disk_bytes(&self, byte_count: u64) -> u64 {
-        (self.current_file.encoding.get_copy_count() + 1) * byte_count
+        (MAX_COPY_COUNT + 1) * byte_count
     }
 
     pub fn is_waiting_for_space(&self) -> bool {
@@ -143,7 +150,7 @@ impl Wal {
 
     /// Like [`Self::get_unflushed_bytes`], with all copies.
     pub fn count_unflushed_file_bytes(&self) -> u64 {
-        self.current_file.encoding.get_copy_count() * self.get_unflushed_bytes()
+        MAX_COPY_COUNT * self.get_unflushed_bytes()
     }
 
     /// Returns a file that no later write precedes.
@@ -264,7 +271,7 @@ impl Wal {
         if !context.timers.is_running(Timer::FlushRetry)
             && let Some(writer) = self.writer.take_if(|_| has_work)
         {
-            self.start_flush(context, writer);
+            self.start_flush(context, writer, lacks_space);
         }
         if !context.timers.is_running(Timer::WalPreparationRetry)
             && context.counters.wal_flushes > 0
@@ -296,7 +303,19 @@ impl Wal {
         waiting_files.map(|file| file.size).sum::<u64>() > context.space.get_usable_bytes().max(0).unsigned_abs()
     }
 
-    fn start_flush(&mut self, context: &mut Context, mut writer: WalWriter) {
+    /// Returns the encoding for a file that starts with a flush of `byte_count` bytes. A striped flush starts at a page, so
+    /// small ones would fill the file with padding.
+    fn select_encoding(&mut self, context: &Context, byte_count: u64, lacks_space: bool) -> FileEncoding {
+        let min_bytes = context.disk.config.min_striped_flush_bytes;
+        // A single large flush says little about the next ones.
+        let total_bytes = self.mean_flush_bytes * (FLUSH_SMOOTHING_DIVISOR - 1) + byte_count.min(4 * min_bytes);
+        self.mean_flush_bytes = total_bytes / FLUSH_SMOOTHING_DIVISOR;
+        let is_striped =
+            self.mean_flush_bytes >= min_bytes && !lacks_space && context.get_format_version() >= ClusterVersion::V7;
+        if is_striped { FileEncoding::Striped } else { FileEncoding::Mirrored }
+    }
+
+    fn start_flush(&mut self, context: &mut Context, mut writer: WalWriter, lacks_space: bool) {
         context.timers.cancel_timer(Timer::IdleFrame);
         // While the disk is full, the writer still has its frame.
         let mut batch = (!self.is_waiting_for_space).then(|| Batch {
@@ -310,17 +329,21 @@ impl Wal {
             self.flush = Some((context.timers.get_time(), batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = self.is_current_file_lost();
-            let encoding = FileEncoding::NEWEST;
-            writer.raise_encoding(encoding);
-            let is_outdated = writer.get_file_info().encoding < encoding;
-            let needs_file = std::mem::take(&mut self.is_switch_requested) || !writer.has_space(batch) || is_outdated;
+            let encoding = self.select_encoding(context, batch.records.len() as u64, lacks_space);
+            writer.set_encoding(encoding);
+            let current_encoding = writer.get_file_info().encoding;
+            let is_outdated = !current_encoding.has_redundancy();
+            let needs_file = std::mem::take(&mut self.is_switch_requested)
+                || !writer.has_space(batch)
+                || is_outdated
+                || (lacks_space && current_encoding == FileEncoding::Striped);
             if let Some(file) = self.prepared_file.take_if(|_| needs_file) {
                 if !is_lost {
                     self.full_files.push_back(writer.get_file_info());
                 }
                 self.current_file = file.info;
                 writer.switch_file(file, self.durable_sequence, is_lost);
-                writer.raise_encoding(encoding);
+                writer.set_encoding(encoding);
                 // The later entries depend on those that have only one copy.
                 if is_lost || is_outdated {
                     context.request_checkpoint();
@@ -400,7 +423,7 @@ impl Wal {
         if self.is_waiting_for_space {
             context.report_full_disk();
             // A trim is logged behind these writes.
-            let needed_bytes = buffered_bytes + self.current_file.encoding.get_copy_count() * self.records.len() as u64;
+            let needed_bytes = buffered_bytes + MAX_COPY_COUNT * self.records.len() as u64;
             // The release adds two pages for the padding, which `buffered_bytes` includes.
             let peak_bytes = needed_bytes.saturating_sub(2 * PAGE_BYTES as u64).max(self.get_unflushed_bytes());
             context.space.release_reserve(peak_bytes, u64::MAX);
@@ -496,7 +519,7 @@ impl Wal {
 
 /// Returns the sizes of the smallest and the largest new file, with all copies.
 fn get_file_size_limits(context: &Context) -> (u64, u64) {
-    let (encoding, config) = (FileEncoding::NEWEST, &context.disk.config);
+    let (encoding, config) = (FileEncoding::Mirrored, &context.disk.config);
     (encoding.compute_file_size(config.min_wal_file_bytes), encoding.compute_file_size(config.get_max_wal_file_bytes()))
 }
 

@@ -13,7 +13,7 @@ use super::format::{
     DecodedRecord, FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, RecordDecoder, compute_frame_seed,
 };
 use super::restart_marker::RestartMarker;
-use super::sectors::FileEncoding;
+use super::sectors::{FileEncoding, SectorValidity};
 use crate::WriteSequence;
 use crate::codec::compute_checksum;
 
@@ -31,7 +31,6 @@ struct Frame {
     header: FrameHeader,
     /// The stream of the frame's file.
     file: Bytes,
-    encoding: FileEncoding,
     position: usize,
     /// The end of the file's previous frame that has a valid header, or 0.
     previous_end_position: usize,
@@ -60,12 +59,21 @@ impl Frame {
 pub(crate) struct WalTail {
     pub file_number: u64,
     pub boot_id: BootId,
-    /// The start of the page in which the frame starts.
-    pub position: u64,
-    /// The stream from `position` to the end of the frame.
-    pub bytes: Vec<u8>,
+    /// The stream of the file.
+    stream: Bytes,
+    range: Range<usize>,
     /// True if no frame can follow in the file, because this is an end frame or the file ends within it.
     pub ends_file: bool,
+}
+
+impl WalTail {
+    /// Returns the start of the page in which the frame starts, and the stream from there to the end of the frame.
+    pub fn extract_pages(&self, validity: &SectorValidity) -> (u64, Vec<u8>) {
+        let (position, stream_position) = validity.find_page_start(self.range.start);
+        let mut bytes = self.stream[stream_position..self.range.end.min(self.stream.len())].to_vec();
+        bytes.resize(self.range.end - stream_position, 0);
+        (position, bytes)
+    }
 }
 
 /// Decodes WAL files in ascending order of their numbers.
@@ -103,8 +111,7 @@ impl<F: FnMut(WalItem)> WalReader<F> {
                 position += FRAME_ALIGNMENT;
                 continue;
             };
-            let frame =
-                Frame { header, file: file.clone(), encoding, position, previous_end_position, may_be_torn: false };
+            let frame = Frame { header, file: file.clone(), position, previous_end_position, may_be_torn: false };
             position = frame.get_end_position();
             previous_end_position = position;
             self.read_frame(frame);
@@ -251,19 +258,12 @@ impl<F: FnMut(WalItem)> WalReader<F> {
         if self.is_file_missing {
             self.report_gap(WriteSequence(self.last_sequence.0 + 1));
         }
-        let tail = self.last_frame.map(|frame| {
-            let page_capacity = frame.encoding.get_page_capacity();
-            let (position, end_position) = (frame.position / page_capacity * page_capacity, frame.get_end_position());
-            let mut bytes = frame.file[position..end_position.min(frame.file.len())].to_vec();
-            bytes.resize(end_position - position, 0);
-            WalTail {
-                file_number: frame.header.file_number,
-                boot_id: frame.header.boot_id,
-                position: frame.encoding.advance_position(0, position),
-                bytes,
-                ends_file: frame.header.is_end_frame()
-                    || frame.get_records().len() as u64 != frame.header.records_length,
-            }
+        let tail = self.last_frame.map(|frame| WalTail {
+            file_number: frame.header.file_number,
+            boot_id: frame.header.boot_id,
+            range: frame.position..frame.get_end_position(),
+            ends_file: frame.header.is_end_frame() || frame.get_records().len() as u64 != frame.header.records_length,
+            stream: frame.file,
         });
         (self.last_sequence, tail)
     }

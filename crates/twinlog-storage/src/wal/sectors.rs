@@ -5,12 +5,18 @@
 //!
 //! From format version 6 a file is *mirrored*: it has each page twice in a row, and recovery takes each sector from the newest
 //! valid copy. Positions in this module refer to a single copy. An erased sector has the trailer of version 4 in any file, so the
-//! first frame decides the encoding, and no file is formatted again for it.
+//! first frame decides the encoding, and no file is formatted again for it. From format version 7, a file for large flushes
+//! is [striped](stripes) instead.
+
+mod stripes;
 
 use std::{io, ops::Range};
 
 use bytes::Bytes;
 
+use self::stripes::PageRole;
+pub(crate) use self::stripes::has_stripe;
+use super::format::FRAME_HEADER_BYTES;
 use crate::codec::compute_bound_checksum;
 use crate::file_system::AlignedBuffer;
 use crate::{File, PAGE_BYTES};
@@ -31,14 +37,17 @@ pub(crate) enum FileEncoding {
     Plain,
     Sectors,
     Mirrored,
+    Striped,
 }
 
 impl FileEncoding {
-    /// The encoding of new files.
-    pub const NEWEST: Self = Self::Mirrored;
-
     pub fn has_trailers(self) -> bool {
         self != Self::Plain
+    }
+
+    /// Returns whether the file survives the loss of a page.
+    pub fn has_redundancy(self) -> bool {
+        self >= Self::Mirrored
     }
 
     /// Returns how often the file has each page.
@@ -51,31 +60,53 @@ impl FileEncoding {
         length.next_multiple_of(PAGE_BYTES as u64) * self.get_copy_count()
     }
 
-    /// Seals `pages`, whose used part is `range` of the file `file_number`, and writes all their copies with one call.
-    pub fn write_pages(
+    /// Returns the bytes that a write of `length` bytes of sectors takes in the file, from the start of a page.
+    pub fn compute_write_bytes(self, length: u64) -> u64 {
+        if self == Self::Striped { stripes::compute_striped_bytes(length) } else { self.compute_file_size(length) }
+    }
+
+    /// Returns the size that a file needs for `buffer`, `stream_length` further bytes, and an end frame. Recovery takes
+    /// a file for cut if no header fits after its last frame.
+    pub fn compute_needed_size(self, buffer: &AlignedBuffer, stream_length: usize) -> u64 {
+        let buffer_start = buffer.get_end_position() - buffer.get_length() as u64;
+        let advance_buffer = |stream_length| self.advance_position(buffer.get_length() as u64, stream_length);
+        let write_bytes = match self {
+            Self::Plain => self.compute_write_bytes(advance_buffer(stream_length)),
+            Self::Sectors | Self::Mirrored => {
+                self.compute_write_bytes(advance_buffer(stream_length + FRAME_HEADER_BYTES))
+            }
+            Self::Striped => {
+                self.compute_write_bytes(advance_buffer(stream_length))
+                    + self.compute_write_bytes(FRAME_HEADER_BYTES as u64)
+            }
+        };
+        self.compute_file_size(buffer_start) + write_bytes
+    }
+
+    /// Seals the pages of `buffer`, and writes them with their copies or their parity in one call. The buffer keeps what
+    /// the next write repeats, and after a failure all its bytes.
+    pub fn write_buffer(
         self,
         (file, file_number): (&dyn File, u64),
-        pages: &mut [u8],
-        range: Range<u64>,
+        buffer: &mut AlignedBuffer,
         magic: [u8; 8],
     ) -> io::Result<()> {
-        let position = range.start;
-        match self {
-            Self::Plain => {}
-            Self::Sectors => seal_sectors(pages, position, magic),
-            Self::Mirrored => {
-                for (position, sector) in (position..).step_by(SECTOR_BYTES).zip(pages.chunks_exact_mut(SECTOR_BYTES)) {
-                    let used_bytes = range.end.saturating_sub(position).min(SECTOR_BYTES as u64) as u32;
-                    let version = (file_number as u32) << USED_BYTES_BITS | used_bytes;
-                    let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
-                    trailer.copy_from_slice(&compute_mirrored_trailer(payload, position, magic, version));
-                }
-                let mut copies = AlignedBuffer::with_capacity(2 * position, 2 * pages.len());
-                pages.chunks(PAGE_BYTES).flat_map(|page| [page; 2]).for_each(|page| copies.append_bytes(page));
-                return copies.write_whole_pages(file);
+        let (end_position, length) = (buffer.get_end_position(), buffer.get_length() as u64);
+        buffer.write_padded_with(|pages, position| match self {
+            Self::Plain => file.write_at(pages, position),
+            Self::Sectors => {
+                seal_sectors(pages, position, magic);
+                file.write_at(pages, position)
             }
+            Self::Mirrored => encode_copies(pages, position..end_position, file_number, magic).write_whole_pages(file),
+            Self::Striped => {
+                stripes::encode_stripes(pages, position..end_position, file_number, magic).write_whole_pages(file)
+            }
+        })?;
+        if self == Self::Striped {
+            buffer.restart_at(end_position - length + self.compute_write_bytes(length));
         }
-        file.write_at(pages, position)
+        Ok(())
     }
 
     /// Returns the bytes of `range` in the copy `copy_index`, as far as a file of `size` bytes has them.
@@ -140,10 +171,23 @@ fn compute_trailer(payload: &[u8], position: u64, magic: [u8; 8]) -> [u8; TRAILE
     trailer
 }
 
-fn compute_mirrored_trailer(payload: &[u8], position: u64, magic: [u8; 8], version: u32) -> [u8; TRAILER_BYTES] {
-    let seed = u64::from_le_bytes(magic) ^ u64::from(version);
-    let checksum = compute_bound_checksum(payload, seed, position | MIRRORED_FLAG);
+/// `bound_position` includes the flag of the sector's encoding.
+fn compute_versioned_trailer(payload: &[u8], bound_position: u64, magic: [u8; 8], version: u32) -> [u8; TRAILER_BYTES] {
+    let checksum = compute_bound_checksum(payload, u64::from_le_bytes(magic) ^ u64::from(version), bound_position);
     (u64::from(checksum) << 32 | u64::from(version)).to_le_bytes()
+}
+
+/// Returns both copies of `pages`, whose used part is `range` of the file `file_number`.
+fn encode_copies(pages: &mut [u8], range: Range<u64>, file_number: u64, magic: [u8; 8]) -> AlignedBuffer {
+    for (position, sector) in (range.start..).step_by(SECTOR_BYTES).zip(pages.chunks_exact_mut(SECTOR_BYTES)) {
+        let used_bytes = range.end.saturating_sub(position).min(SECTOR_BYTES as u64) as u32;
+        let version = (file_number as u32) << USED_BYTES_BITS | used_bytes;
+        let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
+        trailer.copy_from_slice(&compute_versioned_trailer(payload, position | MIRRORED_FLAG, magic, version));
+    }
+    let mut copies = AlignedBuffer::with_capacity(2 * range.start, 2 * pages.len());
+    pages.chunks(PAGE_BYTES).flat_map(|page| [page; 2]).for_each(|page| copies.append_bytes(page));
+    copies
 }
 
 /// Fills in the trailers of `sectors`, which start at `file_position`.
@@ -157,9 +201,11 @@ pub(super) fn seal_sectors(sectors: &mut [u8], file_position: u64, magic: [u8; 8
 /// What the trailer of a valid sector says. Of two copies, the higher one is the later write.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SectorVersion {
-    encoding: FileEncoding,
-    /// `None` for a sector that is erased, not mirrored, or from an earlier use of the file.
+    /// `None` unless the sector is *current*: mirrored or striped, and from this use of the file.
     used_bytes: Option<u32>,
+    encoding: FileEncoding,
+    /// Set for a current striped sector.
+    role: Option<PageRole>,
 }
 
 /// Returns `None` if `sector` is invalid. `file_position` counts both copies.
@@ -167,23 +213,27 @@ fn classify_sector(sector: &[u8], file_position: usize, file_number: u64, magic:
     let (payload, trailer) = sector.split_at_checked(PAYLOAD_BYTES)?;
     let copy_position = file_position / (2 * PAGE_BYTES) * PAGE_BYTES + file_position % PAGE_BYTES;
     let version = u32::from_le_bytes(*trailer.first_chunk()?);
-    if trailer == compute_mirrored_trailer(payload, copy_position as u64, magic, version) {
+    if trailer == compute_versioned_trailer(payload, copy_position as u64 | MIRRORED_FLAG, magic, version) {
         let used_bytes = Some(version ^ (file_number as u32) << USED_BYTES_BITS);
         let used_bytes = used_bytes.filter(|used_bytes| used_bytes >> USED_BYTES_BITS == 0);
-        return Some(SectorVersion { encoding: FileEncoding::Mirrored, used_bytes });
+        return Some(SectorVersion { encoding: FileEncoding::Mirrored, used_bytes, role: None });
     }
-    let is_valid = trailer == compute_trailer(payload, file_position as u64, magic);
-    is_valid.then_some(SectorVersion { encoding: FileEncoding::Sectors, used_bytes: None })
+    if trailer == compute_trailer(payload, file_position as u64, magic) {
+        return Some(SectorVersion { encoding: FileEncoding::Sectors, used_bytes: None, role: None });
+    }
+    stripes::classify_sector(sector, file_position as u64, file_number, magic)
 }
 
 /// Whether each sector of a file has a matching trailer.
 #[derive(Default, PartialEq)]
 pub(crate) struct SectorValidity {
     encoding: FileEncoding,
-    /// For each sector of the stream, whether any copy is valid.
+    /// For each sector of one copy, whether it is valid there, in the other copy, or by its parity.
     sectors: Vec<bool>,
+    /// For a striped file, where each of `sectors` starts in the stream, and then the end of that.
+    stream_positions: Vec<usize>,
     are_all_copies_valid: bool,
-    /// The sectors of the stream of which one copy is invalid or outdated.
+    /// Those of `sectors` whose other copy or whose column has an invalid or outdated sector.
     single_copy_sectors: Vec<usize>,
     written_size: u64,
 }
@@ -197,24 +247,57 @@ impl SectorValidity {
         self.are_all_copies_valid
     }
 
-    /// Returns the end of the last page with a mirrored sector from this use of the file, or 0.
+    /// Returns the end of the last page with a current sector, or 0.
     pub fn get_written_size(&self) -> u64 {
         self.written_size
     }
 
-    /// Returns whether the sectors that hold `stream_range` exist and are valid.
-    pub fn is_range_valid(&self, stream_range: Range<usize>) -> bool {
-        let sectors = self.sectors.get(stream_range.start / PAYLOAD_BYTES..stream_range.end.div_ceil(PAYLOAD_BYTES));
-        sectors.is_some_and(|sectors| !sectors.contains(&false))
+    /// Returns the index in `sectors` of the byte at `stream_position`, which is past their end if the stream lacks it.
+    fn find_sector(&self, stream_position: usize) -> usize {
+        match self.encoding {
+            FileEncoding::Striped => self.stream_positions.partition_point(|start| *start <= stream_position) - 1,
+            _ => stream_position / PAYLOAD_BYTES,
+        }
     }
 
-    /// Returns the number of sectors before `stream_length` that have lost one of their two copies.
+    /// Returns the part of the stream that the page at `file_position` holds.
+    pub fn get_page_range(&self, file_position: usize) -> Range<usize> {
+        let page_index = file_position / PAGE_BYTES / self.encoding.get_copy_count() as usize;
+        let [start, end] = [page_index, page_index + 1].map(|index| match self.encoding {
+            FileEncoding::Striped => self.stream_positions[self.sectors.len().min(index * PAGE_SECTOR_COUNT)],
+            encoding => index * encoding.get_page_capacity(),
+        });
+        start..end
+    }
+
+    /// Returns the start of the page that has the byte at `stream_position`: in one copy, and in the stream.
+    pub fn find_page_start(&self, stream_position: usize) -> (u64, usize) {
+        let page_index = match self.encoding {
+            FileEncoding::Plain => stream_position / PAGE_BYTES,
+            _ => self.find_sector(stream_position) / PAGE_SECTOR_COUNT,
+        };
+        let position = page_index * PAGE_BYTES;
+        (position as u64, self.get_page_range(position * self.encoding.get_copy_count() as usize).start)
+    }
+
+    /// Returns whether the sectors that hold `stream_range` exist and are valid.
+    pub fn is_range_valid(&self, stream_range: Range<usize>) -> bool {
+        stream_range.is_empty()
+            || (self.sectors.get(self.find_sector(stream_range.start)..=self.find_sector(stream_range.end - 1)))
+                .is_some_and(|sectors| !sectors.contains(&false))
+    }
+
+    /// Returns the number of sectors before `stream_length` that have lost their redundancy.
     pub fn count_single_copy_sectors(&self, stream_length: usize) -> usize {
-        self.single_copy_sectors.partition_point(|index| index * PAYLOAD_BYTES < stream_length)
+        let end_index = match self.encoding {
+            FileEncoding::Striped => self.find_sector(stream_length),
+            _ => stream_length.div_ceil(PAYLOAD_BYTES),
+        };
+        self.single_copy_sectors.partition_point(|index| *index < end_index)
     }
 }
 
-/// Decodes a file chunk by chunk, so that memory holds only one copy of a mirrored file, and nothing of an erased one.
+/// Decodes a file chunk by chunk, so that memory holds only one copy of a mirrored file, and nothing of an unused one.
 /// The recovered entries share the allocation of the stream, and keep all of it until a checkpoint.
 pub(crate) struct FileDecoder {
     file_number: u64,
@@ -222,8 +305,10 @@ pub(crate) struct FileDecoder {
     magic: [u8; 8],
     versions: Vec<Option<SectorVersion>>,
     /// The sectors in `validity.sectors` with one copy each, and then the later ones as the file has them.
-    /// It is empty while all chunks are erased.
+    /// It is empty while all chunks are unused.
     contents: Vec<u8>,
+    /// That of the first current sector. A recycled file can have older sectors of the other encoding.
+    current_encoding: Option<FileEncoding>,
     validity: SectorValidity,
 }
 
@@ -233,31 +318,43 @@ impl FileDecoder {
 
     pub fn new(file_number: u64, file_size: usize, magic: [u8; 8]) -> Self {
         let versions = Vec::with_capacity(file_size.div_ceil(SECTOR_BYTES));
-        Self { file_number, file_size, magic, versions, contents: Vec::new(), validity: SectorValidity::default() }
+        Self {
+            file_number,
+            file_size,
+            magic,
+            versions,
+            contents: Vec::new(),
+            current_encoding: None,
+            validity: SectorValidity::default(),
+        }
     }
 
     pub fn append_chunk(&mut self, chunk: &[u8]) {
         let start = self.versions.len() * SECTOR_BYTES;
-        let mut is_erased = self.contents.is_empty();
+        let mut is_unused = self.contents.is_empty();
         for (position, sector) in (start..).step_by(SECTOR_BYTES).zip(chunk.chunks(SECTOR_BYTES)) {
             let version = classify_sector(sector, position, self.file_number, self.magic);
             let encoding = version.map(|version| version.encoding).unwrap_or_default();
-            is_erased = is_erased && encoding == FileEncoding::Sectors && sector.starts_with(&[0; PAYLOAD_BYTES]);
-            self.validity.encoding = self.validity.encoding.max(encoding);
+            let is_current = version.is_some_and(|version| version.used_bytes.is_some());
+            let is_erased = encoding == FileEncoding::Sectors && sector.starts_with(&[0; PAYLOAD_BYTES]);
+            is_unused &= is_erased || (encoding.has_redundancy() && !is_current);
+            self.current_encoding = self.current_encoding.or(is_current.then_some(encoding));
+            // Without a current sector, either of the two encodings has its first frame in the first two pages.
+            let old_encoding = self.validity.encoding.max(encoding).min(FileEncoding::Mirrored);
+            self.validity.encoding = self.current_encoding.unwrap_or(old_encoding);
             self.versions.push(version);
         }
-        if is_erased {
+        if is_unused {
             return;
         }
-        let encoding = self.validity.encoding;
         if self.contents.is_empty() {
-            let capacity = self.file_size / encoding.get_copy_count() as usize + chunk.len();
-            self.contents.reserve_exact(capacity.min(self.file_size));
-            // The erased sectors need no trailers, because the stream has none.
+            let copy_count = self.current_encoding.unwrap_or_default().get_copy_count();
+            self.contents.reserve_exact(self.file_size.min(self.file_size / copy_count as usize + chunk.len()));
+            // The unused sectors need no trailers, because the stream has none.
             self.contents.resize(start, 0);
         }
         self.contents.extend_from_slice(chunk);
-        if encoding == FileEncoding::Mirrored {
+        if self.current_encoding == Some(FileEncoding::Mirrored) {
             self.merge_copies();
         }
     }
@@ -277,25 +374,34 @@ impl FileDecoder {
             }
             validity.sectors.push(first.or(second).is_some());
             let start = SECTOR_BYTES * (if second > first { second_index } else { first_index } - merged_count);
-            let range = start..contents.len().min(start + SECTOR_BYTES);
+            let range = start.min(contents.len())..contents.len().min(start + SECTOR_BYTES);
             contents.copy_within(range.clone(), length);
             length += range.len();
         }
         contents.truncate(length);
     }
 
-    /// Returns the stream, which is empty for an erased file. It includes the sectors without a valid copy, since
+    /// Returns the stream, which is empty for an unused file. It includes the sectors without a valid copy, since
     /// records have checksums of their own.
-    pub fn finish(self) -> (Bytes, SectorValidity) {
+    pub fn finish(mut self) -> (Bytes, SectorValidity) {
+        if self.validity.encoding == FileEncoding::Mirrored {
+            self.merge_copies();
+        }
         let Self { versions, mut contents, mut validity, .. } = self;
-        if validity.encoding != FileEncoding::Mirrored {
+        if validity.encoding == FileEncoding::Striped {
+            let decoded = stripes::decode_stripes(&mut contents, &versions);
+            (validity.sectors, validity.stream_positions) = (decoded.sectors, decoded.stream_positions);
+            validity.single_copy_sectors = decoded.unprotected_sectors;
+        } else {
+            validity.encoding.remove_trailers(&mut contents, 0);
+        }
+        if !validity.encoding.has_redundancy() {
             validity.sectors = versions.iter().map(Option::is_some).collect();
         }
         validity.are_all_copies_valid = !versions.is_empty() && !versions.contains(&None);
         let last_written =
             versions.iter().rposition(|version| version.is_some_and(|version| version.used_bytes.is_some()));
         validity.written_size = last_written.map_or(0, |index| (index / PAGE_SECTOR_COUNT + 1) * PAGE_BYTES) as u64;
-        validity.encoding.remove_trailers(&mut contents, 0);
         (contents.into(), validity)
     }
 }
@@ -317,7 +423,7 @@ mod tests {
             for (position, sector) in positions.zip(page.chunks_mut(SECTOR_BYTES)) {
                 let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
                 let version = (FILE_NUMBER as u32) << USED_BYTES_BITS | SECTOR_BYTES as u32;
-                trailer.copy_from_slice(&compute_mirrored_trailer(payload, position, MAGIC, version));
+                trailer.copy_from_slice(&compute_versioned_trailer(payload, position | MIRRORED_FLAG, MAGIC, version));
             }
         }
         page

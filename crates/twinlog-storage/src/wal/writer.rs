@@ -24,7 +24,7 @@ pub(crate) struct WalFileInfo {
     pub encoding: FileEncoding,
     /// True if every sector has a matching trailer.
     pub is_formatted: bool,
-    /// The end of the mirrored pages that an earlier process has written under `number`, or 0 once the file is in use.
+    /// The end of the pages that an earlier process has written under `number`, or 0 once the file is in use.
     pub written_size: u64,
 }
 
@@ -103,17 +103,7 @@ impl WalFile {
     }
 
     fn write_encoded(&self, disk: &Disk, buffer: &mut AlignedBuffer, encoding: FileEncoding) -> io::Result<()> {
-        let magic = disk.node_file.get_identity().wal_magic;
-        let (file, end_position) = ((&*self.handle, self.info.number), buffer.get_end_position());
-        buffer.write_padded_with(|pages, position| encoding.write_pages(file, pages, position..end_position, magic))
-    }
-
-    /// Returns the size that the file needs for `stream_length` further bytes of frames after `position`.
-    fn compute_needed_size(&self, position: u64, stream_length: usize) -> u64 {
-        // Recovery takes a file for cut if no header fits after its last frame. The end frame uses that space.
-        let encoding = self.info.encoding;
-        let spare_bytes = if encoding.has_trailers() { FRAME_HEADER_BYTES } else { 0 };
-        encoding.compute_file_size(encoding.advance_position(position, stream_length + spare_bytes))
+        encoding.write_buffer((&*self.handle, self.info.number), buffer, disk.node_file.get_identity().wal_magic)
     }
 
     /// Makes the frames in `buffer` durable.
@@ -122,10 +112,10 @@ impl WalFile {
         self.handle.sync_data().map_err(FlushError::Fatal)
     }
 
-    /// Durably appends the valid sectors that frames up to `end_position` need. Otherwise a power loss in their flush
+    /// Durably appends the valid sectors that the frames in `buffer` need. Otherwise a power loss in their flush
     /// could leave a file that looks cut or corrupt.
-    fn extend_sectors(&mut self, disk: &Disk, end_position: u64) -> Result<(), FlushError> {
-        let size = self.compute_needed_size(end_position, 0);
+    fn extend_sectors(&mut self, disk: &Disk, buffer: &AlignedBuffer) -> Result<(), FlushError> {
+        let size = self.info.encoding.compute_needed_size(buffer, 0);
         if self.info.encoding.has_trailers() && size > self.info.size {
             self.erase_pages(disk, self.info.size..size).map_err(FlushError::from_write_error)?;
             self.handle.sync_data().map_err(FlushError::Fatal)?;
@@ -212,20 +202,20 @@ impl WalWriter {
 
     /// Returns the bytes that the next flush writes to the current file.
     pub fn count_buffered_bytes(&self) -> u64 {
-        self.file.info.encoding.compute_file_size(self.buffer.get_length() as u64)
+        self.file.info.encoding.compute_write_bytes(self.buffer.get_length() as u64)
     }
 
-    /// Raises the encoding of the current file to `encoding`, if it is formatted and has no frame yet.
-    pub fn raise_encoding(&mut self, encoding: FileEncoding) {
+    /// Sets the `encoding` of the current file, if it is formatted and has no frame yet.
+    pub fn set_encoding(&mut self, encoding: FileEncoding) {
         if self.get_position() == 0 && self.file.info.encoding.has_trailers() {
-            self.file.info.encoding = self.file.info.encoding.max(encoding);
+            self.file.info.encoding = encoding;
         }
     }
 
     /// Returns whether `batch` fits into the allocated part of the file.
     pub fn has_space(&self, batch: &Batch) -> bool {
         let frame_bytes = FRAME_HEADER_BYTES + batch.records.len() + FRAME_ALIGNMENT;
-        self.file.compute_needed_size(self.get_position(), frame_bytes) <= self.file.info.size
+        self.file.info.encoding.compute_needed_size(&self.buffer, frame_bytes) <= self.file.info.size
     }
 
     /// Continues in `file` after the write `last_sequence`. The previous file gets an end frame, which shows a later
@@ -269,7 +259,7 @@ impl WalWriter {
             file.flush_buffer(disk, buffer)?;
         }
         self.previous_file = None;
-        self.file.extend_sectors(disk, self.buffer.get_end_position())?;
+        self.file.extend_sectors(disk, &self.buffer)?;
         let byte_count = self.count_buffered_bytes();
         self.file.flush_buffer(disk, &mut self.buffer)?;
         let marker = RestartMarker {

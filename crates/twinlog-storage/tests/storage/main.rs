@@ -34,3 +34,4 @@ mod verification;
 mod wal_copies;
 mod wal_end;
 mod wal_links;
+mod wal_stripes;

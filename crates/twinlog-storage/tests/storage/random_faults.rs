@@ -4,6 +4,7 @@
 
 mod losses;
 
+use std::cell::RefCell;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -74,8 +75,13 @@ fn get_group_id(group: usize) -> GroupId {
     GroupId(group as u32)
 }
 
+thread_local! {
+    /// The settings of both members in the test that runs on this thread.
+    static CONFIG: RefCell<StorageConfig> = RefCell::new(StorageConfig::new_for_simulation());
+}
+
 fn open_node(disk: &SimulatedFileSystem, member: usize, boot_id: u64) -> TestNode {
-    TestNode::try_open(Arc::new(disk.clone()), StorageConfig::new_for_simulation(), member as u32, boot_id).unwrap()
+    TestNode::try_open(Arc::new(disk.clone()), CONFIG.with_borrow(Clone::clone), member as u32, boot_id).unwrap()
 }
 
 impl Member {
@@ -514,7 +520,7 @@ impl Simulation {
         if self.random.random() {
             member.disk.lose_power(self.random.random());
         }
-        let options = (StorageConfig::new_for_simulation(), member_index as u32, boot_id);
+        let options = (CONFIG.with_borrow(Clone::clone), member_index as u32, boot_id);
         // A flush failure that is still pending fails the first attempt.
         member.node = TestNode::try_open(Arc::new(member.disk.clone()), options.0, options.1, options.2)
             .unwrap_or_else(|_| open_node(&member.disk, member_index, boot_id));
@@ -660,6 +666,17 @@ fn run_seeds(seeds: std::ops::Range<u64>, has_losses: bool) {
 #[test]
 fn random_faults_lose_nothing() {
     run_seeds(0..100, false);
+}
+
+#[test]
+fn random_faults_lose_nothing_with_striped_wal_files() {
+    // About every second file is striped.
+    CONFIG.set(StorageConfig {
+        min_striped_flush_bytes: 150,
+        max_wal_file_bytes: 32 << 10,
+        ..StorageConfig::new_for_simulation()
+    });
+    run_seeds(0..30, false);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::migration::{load_migrated_fixture, read_logs};
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, find_all_bytes, find_bytes, format_key, format_value};
 
-fn open_node(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
+pub fn open_node(disk: &SimulatedFileSystem, version: ClusterVersion) -> TestNode {
     let config = StorageConfig { min_wal_file_bytes: 16 << 10, ..StorageConfig::default() };
     TestNode::open_at_version(disk, config, 0, version)
 }
@@ -32,7 +32,7 @@ fn create_image() -> (DiskImage, ModelLog) {
     (disk.save_image(), log)
 }
 
-fn list_wal_pages(image: &DiskImage) -> Vec<(String, usize)> {
+pub fn list_wal_pages(image: &DiskImage) -> Vec<(String, usize)> {
     let files = Vec::from_iter(image.0.iter().filter(|(name, _)| name.ends_with(".wal")));
     assert!(files.len() > 2, "the WAL has only {} files", files.len());
     let list_pages = |(name, contents): (&String, &Vec<u8>)| {
@@ -42,14 +42,14 @@ fn list_wal_pages(image: &DiskImage) -> Vec<(String, usize)> {
 }
 
 /// Returns a disk with `image`, and without a restart marker.
-fn create_disk(image: DiskImage) -> SimulatedFileSystem {
+pub fn create_disk(image: DiskImage) -> SimulatedFileSystem {
     let disk = SimulatedFileSystem::default();
     disk.restore_image(image);
     disk
 }
 
 #[track_caller]
-fn assert_log_is_whole(disk: &SimulatedFileSystem, log: &ModelLog, fault: &str) -> TestNode {
+pub fn assert_log_is_whole(disk: &SimulatedFileSystem, log: &ModelLog, fault: &str) -> TestNode {
     let mut node = open_node(disk, ClusterVersion::NEWEST);
     assert_eq!(node.list_disk_statuses(), [DiskStatus::Unverified], "{fault}");
     assert_eq!(node.get_last_index(GROUP), log.get_last_index(), "{fault}");
@@ -184,13 +184,13 @@ fn first_write_after_a_migration_has_two_copies() {
 }
 
 /// Appends one record of `value` in its own flush.
-fn append_value(node: &mut TestNode, log: &mut ModelLog, value: Vec<u8>) {
+pub fn append_value(node: &mut TestNode, log: &mut ModelLog, value: Vec<u8>) {
     node.storage.append_entries(GROUP, &[log.push_records(&[(format_key(0), Some(value))], None)]).unwrap();
     node.run_jobs();
 }
 
 /// Returns the WAL file and the position of each sector that `current` has changed since `previous`.
-fn list_written_sectors(previous: &DiskImage, current: &DiskImage) -> Vec<(String, usize)> {
+pub fn list_written_sectors(previous: &DiskImage, current: &DiskImage) -> Vec<(String, usize)> {
     let mut sectors = Vec::new();
     for (name, old_contents) in previous.0.iter().filter(|(name, _)| name.ends_with(".wal")) {
         let pairs = old_contents.chunks(512).zip(current.0[name].chunks(512)).enumerate();
@@ -199,7 +199,7 @@ fn list_written_sectors(previous: &DiskImage, current: &DiskImage) -> Vec<(Strin
     sectors
 }
 
-fn revert_sector(image: &mut DiskImage, previous: &DiskImage, (name, position): &(String, usize)) {
+pub fn revert_sector(image: &mut DiskImage, previous: &DiskImage, (name, position): &(String, usize)) {
     image.0.get_mut(name).unwrap()[*position..][..512].copy_from_slice(&previous.0[name][*position..][..512]);
 }
 
