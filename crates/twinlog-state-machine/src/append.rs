@@ -236,6 +236,10 @@ impl<'a> Append<'a> {
                 let outcome = encode_balances(&balances);
                 let mut header = self.add_result(header, &outcome);
                 header.writer = self.request.writer.as_bytes();
+                let api::AppendRequest { records, idempotency_key, .. } = self.request;
+                let repeats_key =
+                    !idempotency_key.is_empty() && records.iter().any(|record| record.key == idempotency_key);
+                header.payer = (repeats_key && header.format_version >= StoredVersion::V7).then_some(&[]);
                 let command = self.encode_records(encoder, header, first_offset, &updates, (&[], 0));
                 (command, Ok(api::AppendReply { first_offset, balances, ..Default::default() }))
             }
@@ -244,14 +248,15 @@ impl<'a> Append<'a> {
     }
 
     /// Like [`Self::encode_command`] for a request with `transfer`, whose records `transaction` adds to the command.
-    pub fn encode_transfer(
+    pub fn encode_transfer<'b>(
         &self,
         encoder: &mut CommandEncoder,
-        mut transaction: Transaction<'_>,
+        mut transaction: Transaction<'b>,
         evaluation: Evaluation,
-        transfer: &Transfer<'_>,
+        transfer: &Transfer<'b>,
     ) -> (Bytes, Result<(api::AppendReply, TransactionCounts), api::Error>) {
         let (header, first_offset) = (transaction.header, transaction.get_next_offset());
+        transaction.shared_debit = transfer.find_identity(&transaction).filter(|debit| !debit.reference.is_empty());
         let api::AppendRequest { ref records, balance_limit, .. } = *self.request;
         let result = match evaluation.0 {
             Ok(updates) => {
@@ -285,6 +290,8 @@ impl<'a> Append<'a> {
         transfer_outcome.encode(&mut outcome);
         let mut header = self.add_result(transaction.header, &outcome);
         header.writer = self.request.writer.as_bytes();
+        header.payer = transaction.shared_debit.map(|debit| debit.payer);
+        assert_eq!(header.get_shared_debit(), transaction.shared_debit, "the transfer has another idempotency key");
         let command = self.encode_records(encoder, header, first_offset, &updates, transaction.get_encoded_records());
         let mut reply = api::AppendReply { first_offset, balances, ..Default::default() };
         transfer_outcome.fill_reply(&mut reply);

@@ -38,7 +38,7 @@ impl Account {
     }
 }
 
-/// A parsed [`crate::RecordRef::extension`].
+/// A parsed [`crate::RecordRef::extension`]. Only a backup stores the record's debit with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extension<'a> {
     pub account: Account,
@@ -63,7 +63,7 @@ impl<'a> Extension<'a> {
 
     /// Appends nothing for the default.
     #[inline]
-    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+    pub fn encode(&self, output: &mut Vec<u8>) {
         let Account { state, minimum, held } = self.account;
         let stored_minimum = minimum.filter(|minimum| *minimum != 0);
         let flags = state as u8
@@ -80,9 +80,9 @@ impl<'a> Extension<'a> {
         }
     }
 
-    /// Returns the part of `extension` that a lookup of its key needs.
+    /// Returns the part of `extension` before its debit.
     #[inline]
-    pub(crate) fn remove_debit(extension: &[u8]) -> &[u8] {
+    pub fn remove_debit(extension: &[u8]) -> &[u8] {
         match extension {
             [] | [0, ..] => &[],
             _ => &extension[..extension.len() - Extension::parse(extension).unwrap_or_default().debit.len()],
@@ -101,6 +101,7 @@ pub struct DebitRef<'a> {
 
 impl<'a> DebitRef<'a> {
     /// Returns `None` for the empty `bytes` of a credit from before version 7.
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let mut decoder = Decoder::new(bytes);
         let (timestamp_ms, payer) = (decoder.read_varint().ok()?, decoder.read_prefixed_bytes().ok()?);
@@ -109,6 +110,13 @@ impl<'a> DebitRef<'a> {
 
     pub(crate) fn from_api_debit(debit: &'a api::Debit) -> Self {
         Self { timestamp_ms: debit.timestamp, payer: &debit.payer, reference: &debit.reference }
+    }
+
+    #[inline]
+    pub(crate) fn count_encoded_bytes(&self) -> usize {
+        let [timestamp_bytes, length_bytes] =
+            [self.timestamp_ms, self.payer.len() as u64].map(prost::encoding::encoded_len_varint);
+        timestamp_bytes + length_bytes + self.payer.len() + self.reference.len()
     }
 
     #[inline]

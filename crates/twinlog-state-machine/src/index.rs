@@ -10,8 +10,8 @@ use crate::entry::{EntrySummary, summarize_command};
 use crate::record::iterate_command_records;
 use crate::system_record::is_channel_key;
 use crate::{
-    Command, CommandHeader, Extension, KeyBinding, LatestRecord, ProducerId, Record, RecordAttributes, RecordRef,
-    TrimPoint, get_command, get_command_bytes,
+    Command, CommandHeader, KeyBinding, LatestRecord, ProducerId, Record, RecordAttributes, RecordRef, TrimPoint,
+    get_command, get_command_bytes,
 };
 
 /// The longest value of a record that the key index may hold itself. Every balance is shorter.
@@ -187,8 +187,7 @@ impl InlineRecord<'_> {
     pub fn put_command(&self, output: &mut Vec<u8>) {
         let header = CommandHeader { result: None, ..self.header };
         // The debit of a credit would enlarge the row of a balance by half.
-        let extension = Extension::remove_debit(self.record.extension);
-        let records = [(self.offset, RecordRef { key: &[], extension, ..self.record })].into_iter();
+        let records = [(self.offset, RecordRef { key: &[], debit: &[], ..self.record })].into_iter();
         put_standalone_append(output, header, self.offsets.clone(), records);
     }
 }

@@ -70,7 +70,7 @@ pub(crate) fn iterate_command_records(bytes: &Bytes, from_offset: u64) -> impl I
     append.into_iter().flat_map(move |(header, records)| {
         let offsets = records.get_offsets();
         records.skip_while(move |(offset, _)| *offset < from_offset).map(move |(offset, record)| {
-            let Extension { account, debit } = Extension::parse(record.extension).unwrap_or_default();
+            let account = Extension::parse(record.extension).unwrap_or_default().account;
             Record {
                 offset,
                 key: bytes.slice_ref(record.key),
@@ -84,7 +84,7 @@ pub(crate) fn iterate_command_records(bytes: &Bytes, from_offset: u64) -> impl I
                     change: record.change,
                     origin: record.origin,
                     account,
-                    debit: bytes.slice_ref(debit),
+                    debit: bytes.slice_ref(record.debit),
                     expires: record.expires,
                     is_system: record.is_system,
                     is_first_in_append: offset == offsets.start,
@@ -161,7 +161,11 @@ impl From<Record> for api::Record {
         };
         if attributes.is_system {
             let system_record = SystemRecord::parse(&key, &value, is_tombstone).ok();
-            let row = system_record.and_then(|system_record| system_record.to_api_row(offset, &key, &value));
+            let mut row = system_record.and_then(|system_record| system_record.to_api_row(offset, &key, &value));
+            if let Some(api::system_record::Row::Outbox(outbox)) = row.as_mut().filter(|_| !attributes.debit.is_empty())
+            {
+                outbox.debit = convert_debit(&attributes.debit, &attributes.debit);
+            }
             let previous_offset = attributes.change.and_then(|change| change.previous_offset);
             let previous_offset = previous_offset.filter(|_| matches!(row, Some(api::system_record::Row::Hold(_))));
             return Self { system: Some(api::SystemRecord { row }.into()), previous_offset, ..record };

@@ -50,7 +50,7 @@ impl RecordPage {
         size.max_encoded_bytes += estimate_payment_bytes(&header, records);
         for (offset, record) in records.skip_while(|(offset, _)| *offset < self.next_offset).take(max_count) {
             size.add_parts(record.key.len() + record.value.len(), record.headers, header.writer, record.is_system);
-            size.max_encoded_bytes += record.extension.len();
+            size.max_encoded_bytes += record.extension.len() + record.debit.len();
             (record_count, next_offset) = (record_count + 1, offset + 1);
         }
         if record_count > self.record_count && is_accepted(record_count, size) {

@@ -233,7 +233,7 @@ pub struct TimerRef<'a> {
 /// A parsed system record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SystemRecord<'a> {
-    /// A debited credit for another group. Its offset is its sequence.
+    /// A debited credit for another group. Its offset is its sequence. In the log, its debit is [`crate::RecordRef::debit`].
     Outbox {
         destination_group: u32,
         generation: u64,

@@ -263,13 +263,15 @@ impl RowGroupBuilder {
             Some(Ok(SystemRecord::Decline { .. })) => ("decline", None, None, None),
             _ => ("system", None, None, None),
         };
-        let Extension { account, debit } = Extension::parse(record.extension).unwrap_or_default();
-        let debit = DebitRef::parse(credit.map_or(debit, |credit| credit.debit));
+        let account = Extension::parse(record.extension).unwrap_or_default().account;
+        let debit = DebitRef::parse(record.debit).or_else(|| DebitRef::parse(credit?.debit));
         let decline = match parsed {
             Some(Ok(SystemRecord::Decline { payment })) => Payment::decode(fields.payload.slice_ref(payment)).ok(),
             _ => None,
         };
-        self.extension.push_optional((!record.extension.is_empty()).then(|| fields.share_bytes(record.extension)));
+        let mut extension = Vec::new();
+        Extension { account, debit: record.debit }.encode(&mut extension);
+        self.extension.push_optional((!extension.is_empty()).then(|| extension.into()));
         let declined_payer = decline.as_ref().map(|payment| payment.payer.clone().into());
         self.payer.push_optional(debit.map(|debit| fields.share_bytes(debit.payer)).or(declined_payer));
         self.reference.push_optional(debit.map(|debit| fields.share_bytes(debit.reference)));
@@ -311,6 +313,7 @@ impl RowReader {
         let (system_key, system_value) = (self.system_key.take_optional(), self.system_value.take_optional());
         let previous_offset = self.previous_offset.take_optional().map(|offset| offset.cast_unsigned());
         let origin = self.source_group.take_optional().zip(self.sequence.take_optional());
+        let extension = get_bytes(self.extension.take_optional());
         let mut headers = Vec::new();
         for (key, value) in self.header_keys.take_list().iter().zip(self.header_values.take_list()) {
             put_prefixed_bytes(&mut headers, key.data());
@@ -329,7 +332,8 @@ impl RowReader {
             record: RecordRef {
                 key: get_bytes(self.key.take_optional().or(system_key)),
                 value: get_bytes(self.value.take_optional().or(system_value)),
-                extension: get_bytes(self.extension.take_optional()),
+                extension: Extension::remove_debit(extension),
+                debit: Extension::parse(extension)?.debit,
                 is_tombstone: *self.tombstone.take_required()?,
                 expires: *self.expires.take_required()?,
                 change: self.delta.take_optional().map(|&delta| LoggedChange { delta, previous_offset }),

@@ -250,9 +250,9 @@ impl LedgerState {
         for (offset, record) in records.filter(|(_, record)| record.is_system) {
             let previous_offset = record.change.and_then(|change| change.previous_offset).unwrap_or(0);
             match SystemRecord::parse(record.key, record.value, record.is_tombstone) {
-                Ok(SystemRecord::Outbox { destination_group, generation, term, .. }) => {
-                    let mut value = Decoder::new(record.value);
-                    read_outbox_prefix(&mut value).expect("the record has been parsed");
+                Ok(SystemRecord::Outbox { destination_group, generation, term, credit }) => {
+                    let mut body = Vec::with_capacity(record.value.len() + record.debit.len() + 8);
+                    CreditRef { debit: record.debit, ..credit }.encode(&mut body);
                     self.add_credit(OutboxCredit {
                         sequence: offset,
                         index,
@@ -261,7 +261,7 @@ impl LedgerState {
                         destination_group,
                         generation,
                         term,
-                        body: SmallVec::from_slice(value.remaining),
+                        body: SmallVec::from_slice(&body),
                     });
                 }
                 Ok(SystemRecord::Settled { destination_group, position, .. }) => {

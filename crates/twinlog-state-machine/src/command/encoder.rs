@@ -43,7 +43,8 @@ impl CommandEncoder {
         self.finish_command()
     }
 
-    /// Like [`Self::encode_append`], with `encoded_count` further records in `encoded_records`.
+    /// Like [`Self::encode_append`], with `encoded_count` further records in `encoded_records`. Those must have been
+    /// encoded for the debit of `header`.
     pub(crate) fn encode_extended_append<'a>(
         &mut self,
         header: CommandHeader<'_>,
@@ -112,7 +113,7 @@ impl CommandEncoder {
     /// Encodes a refusal, whose cause is the outcome of the header's result.
     pub fn encode_refusal(&mut self, header: CommandHeader<'_>) -> Bytes {
         assert!(header.result.is_some(), "a logged refusal has a result");
-        start_request(&mut self.scratch, header, REQUEST_IS_REFUSAL);
+        start_request(&mut self.scratch, header, REQUEST_IS_REFUSAL, None);
         self.finish_command()
     }
 
@@ -128,7 +129,8 @@ impl CommandEncoder {
             "a renewal has a key and no writer"
         );
         start_command(&mut self.scratch, KIND_RENEWAL);
-        put_header(&mut self.scratch, header);
+        put_request_id(&mut self.scratch, header);
+        put_result_and_writer(&mut self.scratch, header);
         put_varint(&mut self.scratch, outcome_index.0);
         put_varint(&mut self.scratch, first_offset.map_or(0, |offset| offset + 1));
         self.finish_command()
@@ -246,9 +248,18 @@ fn get_request_kind(header: &CommandHeader<'_>, refusal_flag: u8) -> u8 {
     }
 }
 
-fn start_request(output: &mut Vec<u8>, header: CommandHeader<'_>, refusal_flag: u8) {
-    start_command(output, get_request_kind(&header, refusal_flag));
-    put_header(output, header);
+fn start_request(output: &mut Vec<u8>, header: CommandHeader<'_>, refusal_flag: u8, debit: Option<DebitRef<'_>>) {
+    let kind = get_request_kind(&header, refusal_flag);
+    if let Some(debit) = debit {
+        start_command(output, KIND_SHARING_APPEND);
+        output.put_u8(kind);
+        put_varint(output, debit.count_encoded_bytes() as u64);
+        debit.encode(output);
+    } else {
+        start_command(output, kind);
+        put_request_id(output, header);
+    }
+    put_result_and_writer(output, header);
     if header.logical_lead_ms > 0 {
         put_varint(output, header.logical_lead_ms);
     }
@@ -261,18 +272,24 @@ fn has_result_kind(header: &CommandHeader<'_>) -> bool {
     header.result_kind != ResultKind::Outcome && header.result.is_some()
 }
 
+/// Appends the timestamp too.
 #[inline]
-fn put_header(output: &mut Vec<u8>, header: CommandHeader<'_>) {
+fn put_request_id(output: &mut Vec<u8>, header: CommandHeader<'_>) {
     put_varint(output, header.timestamp_ms);
-    if let Some(result) = header.result {
-        match result.request_id {
-            RequestId::Producer(tag) => {
-                output.put_u128_le(tag.producer_id.0);
-                put_varint(output, tag.sequence);
-                put_varint(output, tag.confirmed_sequence);
-            }
-            RequestId::IdempotencyKey(key) => put_prefixed_bytes(output, key),
+    match header.result.map(|result| result.request_id) {
+        None => {}
+        Some(RequestId::Producer(tag)) => {
+            output.put_u128_le(tag.producer_id.0);
+            put_varint(output, tag.sequence);
+            put_varint(output, tag.confirmed_sequence);
         }
+        Some(RequestId::IdempotencyKey(key)) => put_prefixed_bytes(output, key),
+    }
+}
+
+#[inline]
+fn put_result_and_writer(output: &mut Vec<u8>, header: CommandHeader<'_>) {
+    if let Some(result) = header.result {
         if header.format_version >= StoredVersion::V2 {
             output.put_u64_le(result.fingerprint.expect("a result of version 2 has a fingerprint").get_bits());
         }
@@ -289,12 +306,13 @@ fn put_append<'a>(
     offsets: Range<u64>,
     records: impl Iterator<Item = (u64, RecordRef<'a>)>,
 ) {
-    start_request(output, header, 0);
+    let debit = header.get_shared_debit();
+    start_request(output, header, 0, debit);
     put_varint(output, offsets.start);
     put_varint(output, offsets.end - offsets.start);
     let mut next_offset = offsets.start;
     for (offset, record) in records {
-        record.encode(output, header.format_version, offset, offset - next_offset);
+        record.encode(output, header.format_version, debit, offset, offset - next_offset);
         next_offset = offset + 1;
     }
 }

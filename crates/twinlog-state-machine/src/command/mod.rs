@@ -13,10 +13,11 @@ use twinlog_proto::v1::RestoreState;
 
 pub use self::encoder::CommandEncoder;
 pub(crate) use self::encoder::{encode_standalone_append, put_standalone_append};
+use self::records::SharedFields;
 pub use self::records::{CreditOrigin, LoggedChange, RecordRef, Records};
 pub(crate) use self::records::{iterate_headers, put_headers, read_group};
 use crate::cursors::read_cursor_name;
-use crate::{ClockReading, Cursor, Fingerprint, Ledgers, TimeMarkCommand};
+use crate::{ClockReading, Cursor, DebitRef, Fingerprint, Ledgers, TimeMarkCommand};
 
 // The kinds of version 1. Version 2 still writes the last two.
 const KIND_APPEND: u8 = 1;
@@ -38,8 +39,10 @@ const KIND_RESTORE_BASE: u8 = 31;
 // The kinds of version 6.
 const KIND_GENERATION_FENCE: u8 = 12;
 const KIND_ACCEPT_LOSS: u8 = 21;
-// The kind of version 7.
+// The kinds of version 7.
 const KIND_SET_LEDGERS: u8 = 13;
+/// An append whose records can refer to its header. The kind of a request and a [`DebitRef`] follow.
+const KIND_SHARING_APPEND: u8 = 14;
 /// An append or a refusal, whose low seven bits are the flags below.
 const KIND_REQUEST: u8 = 0x80;
 const REQUEST_IS_REFUSAL: u8 = 1;
@@ -130,6 +133,9 @@ pub struct CommandHeader<'a> {
     pub logical_lead_ms: u64,
     /// Set if the append has had a system record, so that applying another one need not parse its records.
     pub has_system_records: bool,
+    /// If set beside an idempotency key, the records of an append refer to that key, to this payer and to the debit that
+    /// consists of both and the timestamp, instead of repeating them. It can be empty. Needs version 7.
+    pub payer: Option<&'a [u8]>,
 }
 
 impl<'a> CommandHeader<'a> {
@@ -144,6 +150,7 @@ impl<'a> CommandHeader<'a> {
             is_producer_timed: false,
             logical_lead_ms: 0,
             has_system_records: false,
+            payer: None,
         }
     }
 
@@ -172,6 +179,12 @@ impl<'a> CommandHeader<'a> {
     #[inline]
     pub fn get_idempotency_key(&self) -> Option<&'a [u8]> {
         self.get_reference().filter(|_| self.result_kind != ResultKind::ExpiredKey)
+    }
+
+    /// Returns the fields to which the records of an append refer.
+    #[inline]
+    pub(crate) fn get_shared_debit(&self) -> Option<DebitRef<'a>> {
+        Some(DebitRef { timestamp_ms: self.timestamp_ms, payer: self.payer?, reference: self.get_reference()? })
     }
 
     /// Returns the idempotency key of the request, even if it has expired before a restore.
@@ -266,18 +279,27 @@ impl<'a> Command<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut decoder = Decoder::new(bytes);
         decoder.read_u32()?;
+        let mut shared = SharedFields::default();
         let (format_version, flags) = match decoder.read_u8()? {
             kind @ KIND_REQUEST.. => (StoredVersion::V2, kind),
+            KIND_SHARING_APPEND => {
+                let flags = decoder.read_u8()?;
+                if flags & (REQUEST_IS_REFUSAL | REQUEST_HAS_TIMED_PRODUCER) != REQUEST_HAS_IDEMPOTENCY_KEY {
+                    return Err(DecodeError("a command with a debit is no append with an idempotency key"));
+                }
+                shared = SharedFields::parse(decoder.read_prefixed_bytes()?)?;
+                (StoredVersion::V2, flags)
+            }
             KIND_APPEND => (StoredVersion::V1, 0),
             KIND_TAGGED_APPEND => (StoredVersion::V1, REQUEST_HAS_PRODUCER),
             KIND_REFUSAL => (StoredVersion::V1, REQUEST_HAS_PRODUCER | REQUEST_IS_REFUSAL),
             kind => return Self::parse_maintenance_command(kind, decoder),
         };
-        let header = read_header(&mut decoder, format_version, flags)?;
+        let header = read_header(&mut decoder, format_version, flags, shared.debit)?;
         if flags & REQUEST_IS_REFUSAL != 0 {
             return Ok(Self::Refusal { header });
         }
-        Ok(Self::Append { header, records: Records::parse(decoder, format_version)? })
+        Ok(Self::Append { header, records: Records::parse(decoder, format_version, shared)? })
     }
 
     fn parse_maintenance_command(kind: u8, mut decoder: Decoder<'a>) -> Result<Self, DecodeError> {
@@ -297,7 +319,7 @@ impl<'a> Command<'a> {
                     .transpose()?,
             })),
             KIND_RENEWAL => Ok(Self::Renewal {
-                header: read_header(&mut decoder, StoredVersion::V2, REQUEST_HAS_IDEMPOTENCY_KEY)?,
+                header: read_header(&mut decoder, StoredVersion::V2, REQUEST_HAS_IDEMPOTENCY_KEY, None)?,
                 outcome_index: LogIndex(decoder.read_varint()?),
                 first_offset: decoder.read_varint()?.checked_sub(1),
             }),
@@ -335,13 +357,18 @@ fn read_header<'a>(
     decoder: &mut Decoder<'a>,
     format_version: StoredVersion,
     flags: u8,
+    debit: Option<DebitRef<'a>>,
 ) -> Result<CommandHeader<'a>, DecodeError> {
-    let mut header = CommandHeader::new(format_version, decoder.read_varint()?);
+    let timestamp_ms = debit.map_or_else(|| decoder.read_varint(), |debit| Ok(debit.timestamp_ms))?;
+    let mut header =
+        CommandHeader { payer: debit.map(|debit| debit.payer), ..CommandHeader::new(format_version, timestamp_ms) };
     let id_flags = flags & (REQUEST_HAS_PRODUCER | REQUEST_HAS_IDEMPOTENCY_KEY);
     header.is_producer_timed = id_flags == REQUEST_HAS_TIMED_PRODUCER;
     let request_id = match id_flags {
         0 => None,
-        REQUEST_HAS_IDEMPOTENCY_KEY => Some(RequestId::IdempotencyKey(decoder.read_prefixed_bytes()?)),
+        REQUEST_HAS_IDEMPOTENCY_KEY => Some(RequestId::IdempotencyKey(
+            debit.map_or_else(|| decoder.read_prefixed_bytes(), |debit| Ok(debit.reference))?,
+        )),
         _ => Some(RequestId::Producer(ProducerTag {
             producer_id: ProducerId(u128::from_le_bytes(decoder.read_array()?)),
             sequence: decoder.read_varint()?,

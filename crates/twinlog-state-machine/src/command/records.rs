@@ -5,6 +5,8 @@ use std::ops::Range;
 use twinlog_core::{DecodeError, Decoder, StoredVersion, put_prefixed_bytes, put_signed_varint, put_varint};
 use twinlog_proto::v1 as api;
 
+use crate::DebitRef;
+
 // The flags beside the key length.
 const RECORD_IS_TOMBSTONE: u64 = 1;
 /// The record follows a gap in the offsets, which only the compaction of trimmed records creates.
@@ -18,9 +20,39 @@ const ATTRIBUTE_HAS_HEADERS: u8 = 4;
 // The flags of version 5.
 const ATTRIBUTE_IS_SYSTEM: u8 = 8;
 const ATTRIBUTE_HAS_ORIGIN: u8 = 16;
-// The flag of version 7.
+// The flags of version 7.
 const ATTRIBUTE_HAS_EXTENSION: u8 = 32;
-const ALL_ATTRIBUTES: u8 = 2 * ATTRIBUTE_HAS_EXTENSION - 1;
+/// An empty debit stands for that of the command's header.
+const ATTRIBUTE_HAS_DEBIT: u8 = 64;
+/// The key is in the command's header, and one of the two values below replaces its length.
+const ATTRIBUTE_SHARES_KEY: u8 = 128;
+
+const KEY_IS_REFERENCE: u64 = 0;
+const KEY_IS_PAYER: u64 = 1;
+
+/// The part of a command's header to which its records can refer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SharedFields<'a> {
+    pub debit: Option<DebitRef<'a>>,
+    encoded_debit: &'a [u8],
+}
+
+impl<'a> SharedFields<'a> {
+    #[inline(always)]
+    pub fn parse(encoded_debit: &'a [u8]) -> Result<Self, DecodeError> {
+        let debit = DebitRef::parse(encoded_debit).ok_or(DecodeError("the debit of a command is malformed"))?;
+        Ok(Self { debit: Some(debit), encoded_debit })
+    }
+
+    #[inline(always)]
+    fn get_key(&self, selector: u64) -> Result<&'a [u8], DecodeError> {
+        match (self.debit, selector) {
+            (Some(debit), KEY_IS_REFERENCE) => Ok(debit.reference),
+            (Some(debit), KEY_IS_PAYER) => Ok(debit.payer),
+            _ => Err(DecodeError("a record refers to a key that its command lacks")),
+        }
+    }
+}
 
 /// How an `add` arrived at the balance that is its record's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +87,10 @@ pub struct RecordRef<'a> {
     pub is_system: bool,
     /// Set if `change` applies a credit. Needs version 5.
     pub origin: Option<CreditOrigin>,
-    /// The encoding of a [`crate::Extension`]. Needs version 7 unless it is empty.
+    /// The encoding of a [`crate::Extension`] without a debit. Needs version 7 unless it is empty.
     pub extension: &'a [u8],
+    /// The encoded [`DebitRef`] of the credit that the record applies, or puts into the outbox. Needs version 7 unless it is empty.
+    pub debit: &'a [u8],
 }
 
 impl<'a> RecordRef<'a> {
@@ -65,30 +99,52 @@ impl<'a> RecordRef<'a> {
         iterate_headers(self.headers)
     }
 
-    /// Appends the record at `offset`, which follows `gap` unused offsets.
+    /// Appends the record at `offset`, which follows `gap` unused offsets. `shared_debit` is that of the command's header.
+    /// A backup relies on the same bytes for the same arguments.
     #[inline]
-    pub(crate) fn encode(&self, output: &mut Vec<u8>, format_version: StoredVersion, offset: u64, gap: u64) {
+    pub(crate) fn encode(
+        &self,
+        output: &mut Vec<u8>,
+        format_version: StoredVersion,
+        shared_debit: Option<DebitRef<'_>>,
+        offset: u64,
+        gap: u64,
+    ) {
+        let key_selector = shared_debit.filter(|_| !self.is_system && !self.key.is_empty()).and_then(|debit| {
+            (self.key == debit.reference)
+                .then_some(KEY_IS_REFERENCE)
+                .or((self.key == debit.payer).then_some(KEY_IS_PAYER))
+        });
         let flags = u64::from(self.is_tombstone) * RECORD_IS_TOMBSTONE + u64::from(gap > 0) * RECORD_HAS_GAP;
-        put_varint(output, (self.key.len() as u64) << RECORD_FLAG_BITS | flags);
+        put_varint(output, key_selector.unwrap_or(self.key.len() as u64) << RECORD_FLAG_BITS | flags);
         if gap > 0 {
             put_varint(output, gap);
         }
         match format_version {
             StoredVersion::V1 => put_varint(output, self.value.len() as u64),
-            _ => self.encode_length_and_attributes(output, offset),
+            _ => self.encode_length_and_attributes(output, offset, key_selector.is_some()),
         }
-        output.extend_from_slice(self.key);
+        if !self.debit.is_empty() {
+            let is_shared = shared_debit.is_some() && shared_debit == DebitRef::parse(self.debit);
+            put_prefixed_bytes(output, if is_shared { &[] } else { self.debit });
+        }
+        if key_selector.is_none() {
+            output.extend_from_slice(self.key);
+        }
         output.extend_from_slice(self.value);
     }
 
+    /// Appends all attributes but the debit.
     #[inline]
-    fn encode_length_and_attributes(&self, output: &mut Vec<u8>, offset: u64) {
+    fn encode_length_and_attributes(&self, output: &mut Vec<u8>, offset: u64, shares_key: bool) {
         let attributes = u8::from(self.expires) * ATTRIBUTE_EXPIRES
             + u8::from(self.change.is_some()) * ATTRIBUTE_HAS_CHANGE
             + u8::from(!self.headers.is_empty()) * ATTRIBUTE_HAS_HEADERS
             + u8::from(self.is_system) * ATTRIBUTE_IS_SYSTEM
             + u8::from(self.origin.is_some()) * ATTRIBUTE_HAS_ORIGIN
-            + u8::from(!self.extension.is_empty()) * ATTRIBUTE_HAS_EXTENSION;
+            + u8::from(!self.extension.is_empty()) * ATTRIBUTE_HAS_EXTENSION
+            + u8::from(!self.debit.is_empty()) * ATTRIBUTE_HAS_DEBIT
+            + u8::from(shares_key) * ATTRIBUTE_SHARES_KEY;
         put_varint(output, (self.value.len() as u64) << 1 | u64::from(attributes != 0));
         if attributes == 0 {
             return;
@@ -116,6 +172,7 @@ impl<'a> RecordRef<'a> {
 pub struct Records<'a> {
     decoder: Decoder<'a>,
     format_version: StoredVersion,
+    shared: SharedFields<'a>,
     next_offset: u64,
     end_offset: u64,
 }
@@ -123,12 +180,16 @@ pub struct Records<'a> {
 impl<'a> Records<'a> {
     /// Parses the offsets, which precede the records.
     #[inline(always)]
-    pub(super) fn parse(mut decoder: Decoder<'a>, format_version: StoredVersion) -> Result<Self, DecodeError> {
+    pub(super) fn parse(
+        mut decoder: Decoder<'a>,
+        format_version: StoredVersion,
+        shared: SharedFields<'a>,
+    ) -> Result<Self, DecodeError> {
         let next_offset = decoder.read_varint()?;
         let end_offset = next_offset
             .checked_add(decoder.read_varint()?)
             .ok_or(DecodeError("the end offset of a command overflows"))?;
-        Ok(Self { decoder, format_version, next_offset, end_offset })
+        Ok(Self { decoder, format_version, shared, next_offset, end_offset })
     }
 
     #[inline(always)]
@@ -153,25 +214,25 @@ impl<'a> Records<'a> {
         let gap = if header & RECORD_HAS_GAP == 0 { 0 } else { self.decoder.read_varint()? };
         let offset = self.next_offset.saturating_add(gap);
         let mut record = RecordRef { is_tombstone: header & RECORD_IS_TOMBSTONE != 0, ..RecordRef::default() };
-        let mut value_length = self.decoder.read_varint()?;
+        let (mut value_length, mut attributes) = (self.decoder.read_varint()?, 0);
         if self.format_version >= StoredVersion::V2 {
             if value_length & 1 != 0 {
-                self.read_attributes(offset, &mut record)?;
+                attributes = self.decoder.read_u8()?;
+                self.read_attributes(attributes, offset, &mut record)?;
             }
             value_length >>= 1;
         }
-        record.key = self.decoder.read_bytes(header >> RECORD_FLAG_BITS)?;
+        record.key = match attributes & ATTRIBUTE_SHARES_KEY {
+            0 => self.decoder.read_bytes(header >> RECORD_FLAG_BITS)?,
+            _ => self.shared.get_key(header >> RECORD_FLAG_BITS)?,
+        };
         record.value = self.decoder.read_bytes(value_length)?;
         self.next_offset = offset.saturating_add(1);
         Ok((offset, record))
     }
 
     #[inline(always)]
-    fn read_attributes(&mut self, offset: u64, record: &mut RecordRef<'a>) -> Result<(), DecodeError> {
-        let attributes = self.decoder.read_u8()?;
-        if attributes & !ALL_ATTRIBUTES != 0 {
-            return Err(DecodeError("an attribute of a record is unknown"));
-        }
+    fn read_attributes(&mut self, attributes: u8, offset: u64, record: &mut RecordRef<'a>) -> Result<(), DecodeError> {
         record.expires = attributes & ATTRIBUTE_EXPIRES != 0;
         if attributes & ATTRIBUTE_HAS_CHANGE != 0 {
             let delta = self.decoder.read_signed_varint()?;
@@ -191,6 +252,12 @@ impl<'a> Records<'a> {
         }
         if attributes & ATTRIBUTE_HAS_EXTENSION != 0 {
             record.extension = self.decoder.read_prefixed_bytes()?;
+        }
+        if attributes & ATTRIBUTE_HAS_DEBIT != 0 {
+            record.debit = match (self.decoder.read_prefixed_bytes()?, self.shared.encoded_debit) {
+                ([], []) => return Err(DecodeError("a record refers to a debit that its command lacks")),
+                ([], debit) | (debit, _) => debit,
+            };
         }
         Ok(())
     }

@@ -169,3 +169,42 @@ fn timed_producers_have_their_golden_bytes() {
          0205ac020001070200036f7574f1000000000000000305ac020101070300036f7574f10000000000000000",
     );
 }
+
+/// Returns the header and the records of a transfer with a receipt, a remote credit and a local one with another `debit`.
+fn create_sharing_append(debit: &[u8]) -> (CommandHeader<'static>, Vec<(u64, RecordRef<'_>)>) {
+    let header = create_header(StoredVersion::V2, RequestId::IdempotencyKey(b"id"));
+    let records = [
+        RecordRef { key: b"id", value: b"r", ..RecordRef::default() },
+        RecordRef { key: b"al", value: b"5", ..RecordRef::default() },
+        RecordRef { value: b"o", is_system: true, debit, ..RecordRef::default() },
+        RecordRef { key: b"bo", value: b"7", debit: b"\x09\x00x", ..RecordRef::default() },
+        RecordRef { key: b"id", is_system: true, ..RecordRef::default() },
+    ];
+    (CommandHeader { payer: Some(b"al"), ..header }, (5..).zip(records).collect())
+}
+
+#[test]
+fn append_of_version_7_has_its_reference_payer_and_debit_once_and_keeps_them_without_its_result() {
+    let (header, records) = create_sharing_append(b"\xac\x02\x02alid");
+    let [shared, _] = [header, CommandHeader { result: None, ..header }].map(|header| {
+        let command = CommandEncoder::default().encode_sparse_append(header, 5..10, records.iter().copied());
+        let Ok(Command::Append { header: parsed_header, records: parsed_records }) = Command::verify(&command) else {
+            panic!("the command is not an append")
+        };
+        assert_eq!(parsed_header, CommandHeader { payer: header.result.and(header.payer), ..header });
+        assert_eq!(Vec::from_iter(parsed_records), records);
+        command
+    });
+    let expected_records = b"\x00\x03\x80r\x04\x03\x805\x00\x03\x48\x00o\x08\x03\x40\x03\x09\x00xbo7\x08\x01\x08id";
+    let expected_header = b"\x0e\x84\x07\xac\x02\x02alid\xf1\0\0\0\0\0\0\0\x03out\x05\x05";
+    assert_eq!(shared[4..], [&expected_header[..], expected_records].concat());
+}
+
+#[test]
+fn record_that_refers_to_a_field_which_its_command_lacks_is_rejected() {
+    let header = CommandHeader::new(StoredVersion::V2, 1);
+    for record in [&b"\x00\x01\x80"[..], b"\x00\x01\x40\x00"] {
+        let command = CommandEncoder::default().encode_extended_append(header, 0, std::iter::empty(), (record, 1));
+        assert!(Command::verify(&command).is_err_and(|error| error.0.ends_with("that its command lacks")));
+    }
+}

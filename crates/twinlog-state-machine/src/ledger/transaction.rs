@@ -13,8 +13,8 @@ use crate::clock_reading::DeadlineShifts;
 use crate::conditions::{KeyState, apply_change};
 use crate::system_record::get_hold_id;
 use crate::{
-    Account, AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, Extension, HoldRef,
-    LoggedChange, RecordRef, Refusal, RowKey, SystemRecord, TimerRef,
+    Account, AppliedState, ChannelPosition, CommandEncoder, CommandHeader, CreditOrigin, CreditRef, DebitRef,
+    Extension, HoldRef, LoggedChange, RecordRef, Refusal, RowKey, SystemRecord, TimerRef,
 };
 
 /// A timeout gets a queue of its own while a group has fewer queues. Others are divided into powers of two.
@@ -42,6 +42,8 @@ pub struct Transaction<'a> {
     pub(super) state: &'a AppliedState,
     pub(super) rows: &'a Rows,
     pub(crate) header: CommandHeader<'static>,
+    /// What the header of a transfer's command will have from version 7. It must be set before the first record.
+    pub(crate) shared_debit: Option<DebitRef<'a>>,
     /// The time by which holds expire.
     pub(super) hold_time_ms: u64,
     pub(super) timer_queues: &'a [TimerQueue],
@@ -69,6 +71,7 @@ impl<'a> Transaction<'a> {
             state,
             rows,
             header,
+            shared_debit: None,
             hold_time_ms: header.timestamp_ms,
             timer_queues: state.get_ledger().get_timer_queues(),
             deadline_shifts: state.get_ledger().get_deadline_shifts(),
@@ -165,7 +168,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub(super) fn add_record(&mut self, record: RecordRef<'_>) {
-        record.encode(&mut self.encoded_records, StoredVersion::V5, self.next_offset, 0);
+        record.encode(&mut self.encoded_records, StoredVersion::V5, self.shared_debit, self.next_offset, 0);
         self.next_offset += 1;
     }
 
@@ -173,7 +176,7 @@ impl<'a> Transaction<'a> {
         self.add_system_record_with(record, RecordRef::default());
     }
 
-    fn add_system_record_with(&mut self, record: SystemRecord<'_>, attributes: RecordRef<'_>) {
+    pub(super) fn add_system_record_with(&mut self, record: SystemRecord<'_>, attributes: RecordRef<'_>) {
         let (key, mut value) = (record.get_key(), self.take_scratch());
         record.encode_value(&mut value);
         let key = key.as_ref().map_or(&[][..], RowKey::get_record_key);
@@ -238,8 +241,9 @@ impl<'a> Transaction<'a> {
         let value = buffer.format(update.balance).as_bytes();
         self.key_states[position] = Some(KeyState::from_update(self.next_offset, &update));
         let mut extension = self.take_scratch();
-        Extension { account: update.account, debit: self.get_storable_debit(debit) }.encode(&mut extension);
-        self.add_record(RecordRef { value, change: Some(update.change), extension: &extension, ..record });
+        Extension { account: update.account, debit: &[] }.encode(&mut extension);
+        let debit = self.get_storable_debit(debit);
+        self.add_record(RecordRef { value, change: Some(update.change), extension: &extension, debit, ..record });
         self.scratch = extension;
         Ok(update.balance)
     }

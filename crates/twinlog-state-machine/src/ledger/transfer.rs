@@ -130,7 +130,6 @@ impl<'a> Transfer<'a> {
             return Err(Refusal::HoldExists);
         }
         let mut outcome = TransferOutcome::default();
-        let mut is_from_rejected_credit = false;
         let (source, is_in_ledger) = match funding {
             Funding::Payer(payer) => {
                 let is_in_ledger = transaction.find_ledger(&payer.key, &self.request.credits)?.is_some();
@@ -147,7 +146,6 @@ impl<'a> Transfer<'a> {
                 if is_in_ledger {
                     transaction.check_hold_account(hold, self.request)?;
                 }
-                is_from_rejected_credit = hold.deadline_ms == 0 || !hold.credit.debit.is_empty();
                 // A rejected credit logs no record of its account, which could show the new hold.
                 let source = CreditRef { is_in_ledger: is_in_ledger && hold.deadline_ms > 0, ..hold.credit };
                 self.count_new_hold(transaction, source);
@@ -167,12 +165,7 @@ impl<'a> Transfer<'a> {
         }
         // It has the debit, and then the headers of one credit.
         let mut buffer = Vec::with_capacity(128);
-        if transaction.header.format_version >= StoredVersion::V7 {
-            let timestamp_ms = transaction.header.timestamp_ms;
-            // That amount was never in the hold's account, to which the refund of a rejected refund would otherwise go.
-            let payer = if is_from_rejected_credit { &[] } else { source.key };
-            DebitRef { timestamp_ms, payer, reference: self.reference }.encode(&mut buffer);
-        }
+        self.find_identity(transaction).inspect(|identity| identity.encode(&mut buffer));
         let debit_bytes = buffer.len();
         for (credit, &destination_group) in self.request.credits.iter().zip(&self.destination_groups) {
             let mut credit = CreditRef { is_in_ledger, ..CreditRef::from_request(credit, &mut buffer, debit_bytes) };
@@ -181,12 +174,9 @@ impl<'a> Transfer<'a> {
             }
             let origin = transaction.get_local_origin();
             let state = if destination_group != self.group {
-                transaction.add_system_record(SystemRecord::Outbox {
-                    destination_group,
-                    generation: self.generation,
-                    term: self.term,
-                    credit,
-                });
+                let (generation, term, debit) = (self.generation, self.term, std::mem::take(&mut credit.debit));
+                let record = SystemRecord::Outbox { destination_group, generation, term, credit };
+                transaction.add_system_record_with(record, RecordRef { debit, ..RecordRef::default() });
                 transaction.counts.sent_credits += 1;
                 CreditState::Pending
             } else if transaction.apply_credit(credit, Some(origin), self.generation) {
@@ -197,6 +187,25 @@ impl<'a> Transfer<'a> {
             outcome.credits.push((origin.sequence, state));
         }
         Ok(outcome)
+    }
+
+    /// Returns the debit that the credits carry from version 7.
+    pub(crate) fn find_identity<'b>(&self, transaction: &Transaction<'b>) -> Option<DebitRef<'b>>
+    where
+        'a: 'b,
+    {
+        let payer = match self.request.funding.as_ref()? {
+            Funding::Payer(payer) => &payer.key[..],
+            Funding::HoldId(hold_id) => {
+                // The amount of a rejected credit was never in its hold's account, to which the refund of a rejected
+                // refund would otherwise go.
+                let hold = transaction.rows.find_hold(hold_id).map(|(_, hold)| hold);
+                let hold = hold.filter(|hold| hold.deadline_ms > 0 && hold.credit.debit.is_empty());
+                hold.map_or(&[][..], |hold| hold.credit.key)
+            }
+        };
+        let debit = DebitRef { timestamp_ms: transaction.header.timestamp_ms, payer, reference: self.reference };
+        (transaction.header.format_version >= StoredVersion::V7).then_some(debit)
     }
 
     /// Adds the new hold to what the account of `source` holds, if that is in a ledger.
