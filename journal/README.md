@@ -69,6 +69,8 @@ One file for each design decision, with the options that were tried and their fi
 ## Storage
 
 - [Telling a damaged end of the WAL from a torn one](storage/wal-sector-checksums.md)
+- [Parity instead of the WAL's second copy](storage/wal-parity.md)
+- [Where the bytes of a transfer go](storage/bytes-of-a-transfer.md)
 - [The cost of checkpoints and merges](storage/background-cost.md)
 - [Pacing background I/O](storage/background-io.md)
 - [A damaged block on the only copy](storage/damaged-only-copy.md)

@@ -750,6 +750,21 @@ fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_sectors() {
 }
 
 #[test]
+fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_stripes() {
+    let config = StorageConfig { min_striped_flush_bytes: 0, ..create_config_with_one_segment() };
+    let mut pair = NodePair::new(10, config);
+    pair.transfer_snapshot();
+    let entry = pair.log.push_records(&[(format_key(10), Some(format_value(GROUP, 10).repeat(400)))], None);
+    pair.commit_on_both(entry);
+    pair.nodes[0].run_checkpoint();
+    pair.damage_record(0, 10);
+    pair.refill_receiver_without_manifest(false);
+    pair.nodes[1].storage.delete_orphaned_files();
+    pair.run_rounds(300);
+    assert!(find_bytes(&pair.disks[1], "kept.orphan", &format_value(GROUP, 10)).0.contains(".wal."));
+}
+
+#[test]
 fn kept_orphaned_file_outlasts_its_group_and_keeps_no_large_file_on_a_full_disk() {
     let mut pair = create_pair(300);
     pair.transfer_snapshot();
