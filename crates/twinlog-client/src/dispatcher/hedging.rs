@@ -6,6 +6,8 @@
 //! The client pings the leader at the same time. If that times out, the calls go to the other replica, which forwards
 //! them if only this client is cut off.
 
+use std::collections::BTreeMap;
+
 use twinlog_core::ClusterVersion;
 
 use super::call::{CallId, CallKind, PendingCall};
@@ -27,6 +29,8 @@ const MAX_PROBE_INTERVAL_MS: u64 = 400;
 /// The timeout of a probe grows with the silence, because a solo leader answers only after a call to its store.
 const PROBE_TIMEOUT_MS: u64 = 2000;
 const MAX_PROBE_TIMEOUT_MS: u64 = 30_000;
+/// A query that only reports a silent node expires before the follower's timeout, so it elects no group without a call.
+const SILENCE_REPORT_TIMEOUT_MS: u64 = 40;
 
 impl Dispatcher {
     /// Returns after how long without a decided call a node counts as stalled.
@@ -69,8 +73,9 @@ impl Dispatcher {
         let link = &self.links[target_node_id];
         let max_delay_ms = if link.health.is_isolated() { ISOLATED_HEDGE_DELAY_MS } else { self.hedge_delay_ms };
         let progress_time_ms = link.congestion.get_progress_time_ms().max(hedge.start_time_ms);
-        let min_delay_ms =
-            if self.hedge_limits.has_slow_leader() { self.get_node_stall_ms() } else { self.get_min_probe_delay_ms() };
+        // A follower confirms a hung leader until its own ping is overdue, so that probe does not show this node to be only slow.
+        let is_slow = self.hedge_limits.has_slow_leader() && link.health.get_ping_deadline_ms().is_none();
+        let min_delay_ms = if is_slow { self.get_node_stall_ms() } else { self.get_min_probe_delay_ms() };
         (progress_time_ms + min_delay_ms).min(hedge.start_time_ms + max_delay_ms)
     }
 
@@ -184,6 +189,12 @@ impl Dispatcher {
         let hedge = &mut self.groups[group as usize].hedge;
         (hedge.probed_node_id, hedge.probe_count) = (Some(node_id), hedge.probe_count.saturating_add(1));
         let timeout_ms = (3 * (self.now_ms - hedge.start_time_ms)).clamp(PROBE_TIMEOUT_MS, MAX_PROBE_TIMEOUT_MS);
+        let query = self.create_query(group, self.is_target_silent(group));
+        let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);
+        self.submit_single_attempt(node_id, call);
+    }
+
+    fn create_query(&self, group: u32, is_leader_silent: bool) -> Request {
         let mut query = Request::create_leader_query(group);
         if let Request::GetLeader(request) = &mut query {
             let Group { attempted_calls, waiting_calls, .. } = &self.groups[group as usize];
@@ -191,11 +202,40 @@ impl Dispatcher {
             request.for_reads = !call_ids.any(|id| self.calls.get(&id).is_some_and(|call| call.is_append()));
             request.from_node = self.is_in_node;
             // Release 0.6.0 rejects the field.
-            request.is_leader_silent =
-                self.is_target_silent(group) && self.metadata.allows_format_version(ClusterVersion::V7);
+            request.is_leader_silent = is_leader_silent && self.metadata.allows_format_version(ClusterVersion::V7);
         }
-        let call = PendingCall::new(CallKind::Probe { group, node_id }, query, self.now_ms, timeout_ms);
-        self.submit_single_attempt(node_id, call);
+        query
+    }
+
+    /// Redirects all groups of a node that has lost one group and answers none. A wrong guess costs one redirect.
+    ///
+    /// If the node `is_silent`, each of its followers without a probe gets a query that says so. It would otherwise begin its
+    /// whole timeout at the first redirected call.
+    fn leave_node(&mut self, lost_node_id: u32, successor_id: u32, is_silent: bool) {
+        // For each follower, the group to ask about, or `None` if it has been asked.
+        let mut followers = BTreeMap::from([(successor_id, None)]);
+        for group in 0..self.groups.len() as u32 {
+            if self.groups[group as usize].target_node_id == lost_node_id
+                && let Some(node_id) = self.find_other_replica(group, 0)
+            {
+                let is_asked = self.groups[group as usize].hedge.probed_node_id == Some(node_id);
+                followers.entry(node_id).or_insert(Some(group)).take_if(|_| is_asked);
+                self.redirect_group(group, node_id);
+                self.send_waiting_calls(group);
+            }
+        }
+        self.links.values_mut().for_each(Link::sort_queue_by_age);
+        for (node_id, group) in followers {
+            if let Some(group) = group.filter(|_| is_silent) {
+                let call = PendingCall::new(
+                    CallKind::Direct,
+                    self.create_query(group, true),
+                    self.now_ms,
+                    SILENCE_REPORT_TIMEOUT_MS,
+                );
+                self.submit_single_attempt(node_id, call);
+            }
+        }
     }
 
     pub(super) fn handle_probe_result(&mut self, group: u32, node_id: u32, result: &CallResult) {
@@ -214,22 +254,14 @@ impl Dispatcher {
         if is_stale || leader_node_id == silent_node_id || !self.check_reachable(leader_node_id) {
             return;
         }
+        let is_silent = self.is_target_silent(group) && self.metadata.allows_format_version(ClusterVersion::V7);
         let health = &mut self.links.entry(silent_node_id).or_default().health;
         let was_healthy = health.is_reachable() && !health.is_isolated();
         health.set_isolated(true);
         self.redirect_group(group, leader_node_id);
         self.send_waiting_calls(group);
         if was_healthy && self.lacks_recent_progress(silent_node_id) {
-            // A node that has lost one group and answers none has probably lost all. A wrong guess costs one redirect.
-            for group in 0..self.groups.len() as u32 {
-                if self.groups[group as usize].target_node_id == silent_node_id
-                    && let Some(node_id) = self.find_other_replica(group, 0)
-                {
-                    self.redirect_group(group, node_id);
-                    self.send_waiting_calls(group);
-                }
-            }
-            self.links.values_mut().for_each(Link::sort_queue_by_age);
+            self.leave_node(silent_node_id, leader_node_id, is_silent);
         }
     }
 }

@@ -29,11 +29,13 @@ impl PingTimeouts {
             Duration::try_from_secs_f64(timeout.as_secs_f64() * factor).map_or(max, |scaled| scaled.min(max))
         };
         let campaign_delay = scale(max_campaign_delay / 5, max_campaign_delay);
+        // A step at the ping delay would add 30 ms for the first ms of jitter above it.
+        let hedged_share = (0.25 + 0.75 * (factor - 1.0)).min(1.0);
         Self {
             rack_timeout: scale(get_rack_timeout(config), max_timeout),
             peer_timeout: scale(config.fence_timeout / 2, max_timeout),
             campaign_delay,
-            hedged_campaign_delay: if jitter < get_ping_delay(config) { campaign_delay / 4 } else { campaign_delay },
+            hedged_campaign_delay: campaign_delay.mul_f64(hedged_share),
         }
     }
 }
@@ -107,5 +109,14 @@ mod tests {
         };
         let expected = [[50, 100, 40], [50, 100, 40], [100, 200, 80], [400, 400, 200]];
         assert_eq!([0, 10, 20, 5000].map(compute_timeouts), expected);
+    }
+
+    #[test]
+    fn jitter_prolongs_the_wait_for_a_client_without_a_step() {
+        let compute_wait_ms = |jitter_ms| {
+            let timeouts = PingTimeouts::new(&ShardConfig::default(), Duration::from_millis(jitter_ms), Duration::MAX);
+            (timeouts.peer_timeout + timeouts.hedged_campaign_delay).as_millis()
+        };
+        assert_eq!([9, 10, 11, 15, 20, 30].map(compute_wait_ms), [110, 110, 124, 187, 280, 420]);
     }
 }

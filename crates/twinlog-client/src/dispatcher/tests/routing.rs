@@ -83,6 +83,47 @@ fn probe_reports_a_silent_leader_only_after_its_wait_and_from_format_version_7()
 }
 
 #[test]
+fn each_further_follower_of_a_silent_node_is_told_once_after_the_first_has_taken_over() {
+    const NODE_C: u32 = 2;
+    for (format_version, has_contact, expected_count) in [(7, false, 1), (7, true, 0), (6, false, 0)] {
+        let mut metadata = ClusterMetadata { format_version, ..(*create_metadata(1, 3)).clone() };
+        let placement = GroupPlacement { secondary_node_id: NODE_C, ..metadata.groups[0] };
+        metadata.groups.extend([placement; 2]);
+        let mut client = TestClient::new();
+        client.dispatcher = Dispatcher::new(Arc::new(metadata), &ClientConfig::default(), [7; _]);
+        client.submit_appends(1);
+        client.receive_calls(NODE_A);
+        client.silent_nodes.extend((!has_contact).then_some(NODE_A));
+        client.advance_time(80);
+        let probe = client.receive_one_call(NODE_B);
+        client.send_reply(NODE_B, &probe, create_probe_success(NODE_B, 2));
+        assert!(matches!(client.receive_one_call(NODE_B).request, Some(Request::Append(_))));
+        let calls = client.receive_calls(NODE_C);
+        assert_eq!(calls.len(), expected_count);
+        assert!(
+            calls.iter().all(|call| matches!(&call.request, Some(Request::GetLeader(query)) if query.is_leader_silent))
+        );
+    }
+}
+
+#[test]
+fn confirmed_leader_delays_the_probes_of_other_groups_only_if_it_answers_its_ping() {
+    for is_silent in [true, false] {
+        let mut client = TestClient::new();
+        client.submit_appends(1);
+        client.receive_calls(NODE_A);
+        client.silent_nodes.extend(is_silent.then_some(NODE_A));
+        client.advance_time(20);
+        client.submit(create_append(1));
+        client.advance_time(40);
+        let probe = client.receive_one_call(NODE_B);
+        client.send_reply(NODE_B, &probe, create_redirect(NODE_A));
+        client.advance_time(20);
+        assert_eq!(client.receive_calls(NODE_B).len(), usize::from(is_silent));
+    }
+}
+
+#[test]
 fn probe_says_whether_only_reads_wait() {
     for (has_append, expected) in [(false, true), (true, false)] {
         let mut client = TestClient::new();
