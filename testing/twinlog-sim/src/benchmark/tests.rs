@@ -100,15 +100,22 @@ fn hang_of_a_leading_node_stays_within_its_bounds() {
         takeover_request_count: 680,
         one_copy_request_count: 310,
     };
-    // A few calls decide this stall, which differs by half between seeds.
+    // A few calls decide this stall. Seed 6 has a link with jitter.
     let run_seed =
         |seed| run_checked_benchmark(SCALED_CLUSTER, &format!("--fault node-hang --skip-checks --seed {seed}"));
     let reports = std::thread::scope(|scope| {
-        [0, 1, 2, 3, 4].map(|seed| scope.spawn(move || run_seed(seed))).map(|thread| thread.join().unwrap())
+        [0, 1, 2, 3, 4, 6].map(|seed| scope.spawn(move || run_seed(seed))).map(|thread| thread.join().unwrap())
     });
-    let late_report_count = reports.iter().filter(|report| report.stall.as_millis() > bounds.stall_ms).count();
-    assert!(late_report_count <= 2, "{late_report_count} of 5 stalls exceed {} ms", bounds.stall_ms);
-    reports.iter().for_each(|report| assert_report_within_bounds(report, &Bounds { stall_ms: 230, ..bounds }));
+    reports.iter().for_each(|report| assert_report_within_bounds(report, &bounds));
+}
+
+#[test]
+fn hang_of_a_leading_node_or_of_its_rack_stalls_dedicated_machines_for_under_150_ms() {
+    // In seed 7, no client has asked one follower of the node before the others have taken over.
+    for arguments in ["--fault node-hang --seed 7", "--fault rack-hang"] {
+        let cluster = "--nodes 40 --groups 267 --rate 12000 --clients 16 --hardware dedicated --skip-checks";
+        assert!((1..150).contains(&run_checked_benchmark(cluster, arguments).stall.as_millis()));
+    }
 }
 
 #[test]
