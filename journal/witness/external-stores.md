@@ -39,3 +39,23 @@ which only the run on MinIO showed.
 
 On etcd 3.4.23, 14 of the 16 store tests pass. The two that fill the quota never reach it, because that release does not count the puts of nested
 transactions. The sources of 3.5.21 and 3.6.4 do not either. No release from 3.5 on has been run.
+
+## The checks of S3's responses
+
+No redirect is followed, and any other response than these is a failed request.
+
+| Response | Counts only with |
+|---|---|
+| 404, 409 or 412 | The error code `NoSuchKey`, `PreconditionFailed`, `ConditionalRequestConflict` or `OperationAborted`. |
+| 200 to a `PUT` | An empty body, and `x-amz-request-id` or the value's MD5 digest as the ETag. |
+| 200 to a `GET` | A valid [checksum](#keys-and-values). An invalid value must have its MD5 digest as the ETag, and be returned again after a probe. |
+| Success of a `DELETE` | Status 204, or 200 with an empty body and `x-amz-request-id`. |
+
+A store that applies a `PUT` with `If-Match` to an absent key gets these further requests:
+
+| Request | Protects against |
+|---|---|
+| Reads of the register, before each CAS | A register that is already missing. |
+| A read of `identity/STORE_ID`, after each batch | A store that was emptied at any time. Only operator commands create that key. |
+| After a forced recovery, a read of `identity-anchors/STORE_ID` with each of the identity | A recovery rewrites the identity, which could restore a deleted one. It then counts only with this key. |
+| A record of each written value in `chains/`, which every read checks | A register or metadata head that is deleted while a write is delayed. That write does not count, and the key stays missing. |

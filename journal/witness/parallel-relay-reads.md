@@ -34,7 +34,7 @@ after the read, but may have been requested before it. So after a cut between th
 A write that is appended after the cut needs two hops to reach the leader, and those confirmations need one. If the processes are further from each other than the nodes are from them,
 such a write can be acknowledged. Its node has then reached a majority of the witness, and the previous section bounds its window.
 
-etcd has no such read. Its status names the applied term, which follows a vote, so a serializable read and a status prove nothing.
+etcd has no such read. Its status names the applied term, which follows a vote, so a serializable read and a status prove nothing. [Asking all its members](all-member-reads.md) works.
 
 ## Results
 
@@ -92,4 +92,4 @@ What stands in the way:
 | A full disk | The node writes no record, so after a period its reads go to the store, within the budget spacing. |
 | Access lists | None. The new request reads only records and identities. |
 | A wrong clock | No rule reads a wall clock. |
-| The rolling upgrade | A leader of 0.6.0 reports no leadership, and followers of 0.6.0 refuse the request. The relay then makes an ordinary read. No test runs that mix. |
+| The rolling upgrade | A leader of 0.6.0 reports no leadership, and followers of 0.6.0 refuse the request. The relay then makes an ordinary read. `upgrade::relays` runs that mix. |

@@ -72,3 +72,16 @@ A queue of more than 10 s outlasts `silence_timeout`. At 100 operations/s the mo
 Stretching both intervals fourfold after the first timeout brought that to 109 s. A longer first timeout would close the
 gap, but a candidate cannot start another election while its witness call is in flight (R6), so it would also delay
 recovery through the peer when the store is down.
+
+## The scheduler of 0.7.0
+
+| Mechanism | Behaviour |
+|---|---|
+| Order | One call in flight per group. Groups with waiting clients go first, then idle groups, then writes on which no commit depends. |
+| Batches | Up to 128 calls with `cas`, 121 with `etcd`, 8 with `s3`. Each batch also reads the node's record and the identity. |
+| Window | 2,048 calls at first (32 with `s3`). It grows while the latency is steady, and halves when the latency doubles. |
+| Campaigns | A follower reads its register before it campaigns, and in a rack cut mostly finds a fence. The nodes share 64 such reads in flight, with at least one each, and fast replies raise that limit. A successful vote releases all reads of its node. Followers with queued calls go first, and their limit is twice as high and grows with each reply. They redirect those calls without a read once other reads show a fence of the same peer. |
+| Lost replies | A batch is given up once the store has answered a later one. If there is none, the node sends a single read after 150 ms (400 ms with `etcd`, 2 s with `s3`), or 0.4 ms per node if that is longer. A store that is only slow gets no repeated call. |
+| Silence | A batch is given up after 10 s without any reply. A store with a longer queue drains below its rate. |
+| Round trip | A much higher latency counts only when a call that was sent after its reply is slow too, so an outage never does. |
+| Errors | One batch of 16 calls at a time, with a jittered back-off from 10 to 400 ms. No write is resent: the replica reads the register. |
