@@ -128,14 +128,15 @@ Do transfers survive a real partition, and a rack's power loss and return? Each 
 
 Each fault hit one machine of each rack for 15 s, under payments and transfers. The healthy p99 was 7 to 8, and the history had no violation.
 
-| Fault | p99 of each second |
-|---|---|
-| 1% packet loss | 7 to 8 |
-| 5% | 9 to 51 |
-| 20% | 122, 65, then 9 to 13, and 56 once |
-| A delay of 20 to 40 ms | 80, 85, then 8 to 11 |
-| A disk of 100 operations/s | **75 to 97 throughout** |
-| Eight busy loops on the two cores | 47, 36, then 10 to 21 |
+| Fault | p99 of each second | The same at 7a3de9ef, with a healthy 8 to 9 |
+|---|---|---|
+| 1% packet loss, later 3% | 7 to 8 | 9 to 12, and 28 once |
+| 5% | 9 to 51 | 8 to 14, but 40 and 53 in the sixth and seventh second |
+| 20% | 122, 65, then 9 to 13, and 56 once | 130, 149, then 9 to 13 |
+| A delay of 20 to 40 ms | 80, 85, then 8 to 11 | 88, 45, then 9 to 12 |
+| A disk of 100 operations/s | **75 to 97 throughout** | 78, 92, then 9 to 14 |
+| Eight busy loops on the two cores | 47, 36, then 10 to 21 | 31, 32, then 10 to 17 |
+| The whole run: p99, that of credits, calls over the timeout of 1 s | 25, 49, 1 | 9.7, 30, 15 |
 
 With transfers and holds, a real partition stalled writes for 140 ms. p50 and p99 went from 3.5 and 8.4 to 6.3 and 17, and all groups paired 0.9 s after the heal.
 Then the leaders' rack was partitioned from everything, lost power, and returned after 20 s. All paired within a second, without a violation.
@@ -151,3 +152,8 @@ The run also showed [that lightly loaded nodes populate huge pages](../node/huge
 ## Backup and restore on 112 machines
 
 **Question.** Do 16 processes with their own disks reach 80% of linear scaling? The results are with [the divided backup](../ledger/divided-backup.md).
+
+## The fourth series (7a3de9ef)
+
+**Questions.** Do the new relay budget and the read of all etcd members reach the targets on one copy? Do 600 nodes pair within a second with transfers?
+What do a real partition and a rack's power loss cost? Which placement of leaders is better at this size, and what breaks at 1,950 nodes with a higher rate?
