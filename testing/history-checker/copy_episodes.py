@@ -19,6 +19,7 @@ RELAY_FAULTS = [
 ]
 # A period of 2 s and the 0.5 s of docs/reference/witness.md#relays, with a margin.
 MAX_RELAY_ONLY_SERVICE_S = 3
+PAGE_BYTES = 4096
 
 
 class CopyEpisodes:
@@ -187,6 +188,36 @@ class CopyEpisodes:
             time.sleep(3)
         self.start_nodes([node])
         self.recover_if_needed(holders or [node])
+
+    def corrupt_recent_wal_page(self, node, former_files):
+        """Changes one page that node has written since former_files, mostly of its last flush."""
+        for path in (self.directory / f"node-{node}").glob("*.wal"):
+            data, former_data = path.read_bytes(), former_files.get(path, b"")
+            pages = [slice(start, start + PAGE_BYTES) for start in range(0, len(data), PAGE_BYTES)]
+            if not (pages := [page for page in pages if former_data[page] not in (data[page], b"")]):
+                continue
+            page, method = self.random.choice(pages[-self.random.choice([1, 2, 4, 100]) :]), self.random.randrange(3)
+            with open(path, "r+b") as file:
+                file.seek(page.start)
+                file.write([former_data[page], bytes(PAGE_BYTES), self.random.randbytes(PAGE_BYTES)][method])
+            self.log_event("wal_page", node=node, file=path.name, position=page.start, method=method)
+            return
+
+    def run_wal_pages(self):
+        """Stops all nodes at once, and corrupts one page of each WAL. Its copy or its parity must replace it, so nothing is lost."""
+        self.run_faults(self.random.choice([[], ["cut_racks", "slow_disk"]]), 2, max_duration_s=2)
+        nodes, former_files = list(self.node_ids), {}
+        rules = self.create_link_rules(self.list_rack(0), self.list_rack(1)) * self.random.randrange(2)
+        with self.keep_rules("cut_link", rules):
+            time.sleep(1)
+            for path in self.directory.glob("node-?/*.wal"):
+                with contextlib.suppress(FileNotFoundError):
+                    former_files[path] = path.read_bytes()
+            time.sleep(0.5)
+            self.stop_nodes(nodes, self.random.random() < 0.5)
+        for node in nodes:
+            self.corrupt_recent_wal_page(node, former_files)
+        self.start_nodes(nodes)
 
     def run_leader_rack(self):
         self.run_faults(["set_leader_rack"] * 3 + ["cut_racks", "cut_racks_one_way", "move_group"] + SHORT_FAULTS, 15)

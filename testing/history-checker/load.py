@@ -224,6 +224,13 @@ def change_transfer_field(transfer):
         transfer.payer.minimum += 1
 
 
+def add_receipt(request, label):
+    """May add a record whose key is the idempotency key, which an entry stores once. The last record of a request has its label."""
+    if draw_chance(0.25):
+        value = b"receipt" if request.records else b"id=" + label
+        request.records.insert(0, pb.NewRecord(key=request.idempotency_key, value=value, expires=draw_chance(0.5)))
+
+
 def needs_accounts(request):
     keys = [record.key for record in request.records] + [credit.key for credit in request.transfer.credits]
     return (
@@ -419,6 +426,7 @@ class Group:
     async def send_payment(self):
         request = self.create_append()
         request.idempotency_key = b"i/%d" % next(counter)
+        add_receipt(request, None)
         self.sent_requests.append(request)
         await asyncio.gather(
             *(self.append_with_retries(request, RANDOM.choice([1, 6])) for _ in range(RANDOM.choice([1, 1, 1, 1, 2])))
@@ -449,6 +457,7 @@ class Group:
         )
         transfer, label = request.transfer, b"%d" % next(counter)
         request.idempotency_key, request.credit_wait_ms = b"i/" + label, RANDOM.choice([0, 0, 0, 5, 100, 2000])
+        add_receipt(request, label)
         if hold_id:
             transfer.hold_id, transfer.top_up = hold_id, has_accounts and draw_chance(0.3)
         else:

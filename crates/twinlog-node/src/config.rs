@@ -136,7 +136,7 @@ impl StorageSettings {
             (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
             (config.unmerged_segment_count, config.small_run_merge_count, config.min_base_segment_count) = (0, 4, 8);
             (config.min_wal_file_bytes, config.max_wal_file_bytes) = (32 << 10, 128 << 10);
-            config.transfer_chunk_bytes = 16 << 10;
+            (config.transfer_chunk_bytes, config.min_striped_flush_bytes) = (16 << 10, 384);
             config.move_delay = Duration::from_millis(200);
         }
         for (setting, field) in [
