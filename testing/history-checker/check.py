@@ -141,6 +141,11 @@ class Attempt:
             (pb.Error if is_error else TYPES[kind][1]).FromString(result),
         )
         self.writers = [(record.offset, record.writer) for record in list_records(self.result)]
+        self.hold_links = {
+            record.offset: record.previous_offset
+            for record in list_records(self.result)
+            if get_row(record) == "hold" and record.HasField("previous_offset")
+        }
         self.identities = take_identities(self.result)
 
     def derive_fields(self):
@@ -240,6 +245,7 @@ class LogChecker:
         )
         self.attempts = [attempt for attempt in group_attempts if attempt.generation == generation]
         self.successes = [attempt for attempt in self.attempts if not attempt.code]
+        self.hold_links = dict(link for attempt in self.successes for link in attempt.hold_links.items())
         self.appends = [attempt for attempt in self.successes if attempt.kind == "append"]
         self.by_id, self.by_token, self.ids_by_label = (
             collections.defaultdict(list),
@@ -677,7 +683,7 @@ class LogChecker:
             self.check_hold_replacement(stored, record)
             self.checker.counts["replaced_holds"] += 1
             self.hold_deadlines[record.offset] = self.hold_deadlines.get(stored.offset, (0, None))
-            transaction.add_replacement(stored, record)
+            transaction.add_record(system=record.system)
         elif self.checker.has_recovery and is_remote and row is None:  # T36.
             try:
                 transaction.change_balance(
@@ -716,6 +722,8 @@ class LogChecker:
 
     def check_hold_replacement(self, stored, record):
         """Without a clock step, only downtime may move a deadline: it needs an earlier stop of a node, and moves it later by at most the hold's age."""
+        if self.hold_links.get(record.offset, stored.offset) != stored.offset:
+            self.report("wrong_hold_replacement", f"{format_record(record)} does not name offset {stored.offset}")
         at, shift_ms = (
             self.end.get_first_time(record.offset + 1),
             record.system.hold.deadline_ms - stored.system.hold.deadline_ms,

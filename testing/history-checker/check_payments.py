@@ -19,9 +19,11 @@ def take_field(message, name):
 
 
 def take_identity(record):
-    """Removes the payment and the debit from record, and returns them. Not every call returns them. It also removes the writer."""
+    """Removes the payment and the debit from record, and returns them. Not every call returns them. It also removes the writer, and the link of a hold."""
     record.writer = ""
     row, owner = get_row(record), record
+    if row == "hold":  # Release 0.6.0 does not return it.
+        record.ClearField("previous_offset")
     if row in (*HOLD_ROWS, "outbox"):
         owner = getattr(record.system, row)
     elif row == "debit_copy":

@@ -116,12 +116,6 @@ class Transaction:
         self.written[get_state_key(record)] = None if is_deletion(record) else record
         self.records.append(record)
 
-    def add_replacement(self, stored, logged):
-        """Adds the record logged, which moves the deadline of the hold stored. Release 0.6.0 does not link them."""
-        self.add_record(
-            system=logged.system, previous_offset=stored.offset if logged.HasField("previous_offset") else None
-        )
-
     def get_account(self, key):
         if key not in self.accounts:
             self.accounts[key] = copy_record(self.get_latest(key) or pb.Record()).account
@@ -249,7 +243,7 @@ class Transaction:
             if logged is not None and is_replacement(
                 record, logged
             ):  # The leader may first move the deadline. check.py checks by how much.
-                self.add_replacement(record, logged)
+                self.add_record(system=logged.system)
                 record = logged
             self.close_hold(record.system.hold, debit)
             payer_key, headers = record.system.hold.key, record.system.hold.headers

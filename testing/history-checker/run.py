@@ -976,14 +976,14 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, EtcdMembers, OperationEpisodes,
 
     def run_wal_damage(self):
         node, is_running = RANDOM.choice(self.node_ids), RANDOM.random() < 0.4
-        is_running or self.stop_process(f"node-{node}")
+        is_running or self.stop_nodes([node])
         self.damage_files(
             node,
             ["*.wal"] * 4 + ["manifest", "node", "*"],
             ["flip", "block", "delete", "truncate"],
             RANDOM.choice([1, 1, 3]),
         )
-        is_running or self.start_named(f"node-{node}")
+        is_running or self.start_nodes([node])
         self.run_faults(self.draw_faults(), 6)
         self.recover_if_needed([node])
 
