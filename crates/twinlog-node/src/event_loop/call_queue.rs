@@ -13,6 +13,7 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
+use indexmap::{IndexMap, map::Entry};
 use twinlog_proto::v1::{Call, Error, ErrorCode, call::Request};
 use twinlog_shard::ClientId;
 
@@ -22,6 +23,9 @@ use crate::shard_handle::{
 
 /// Short iterations keep heartbeats and acknowledgements flowing, and keep a call's data in the CPU's cache.
 const ITERATION_UNITS: usize = 256;
+/// Calls wait anyway on an overloaded node, and more of them share the work of each group in a longer iteration
+/// (journal/node/transfers-through-a-cut.md).
+const OVERLOAD_ITERATION_UNITS: usize = 512;
 /// The backlog gets this much of every iteration. That of saturated groups gets no more, because a call of another group
 /// waits for several iterations.
 const MIN_BACKLOG_UNITS: usize = 64;
@@ -48,7 +52,8 @@ pub(super) struct RejectedCall {
 /// The calls that leave the queue in one iteration.
 #[derive(Default)]
 pub(super) struct DequeuedCalls {
-    pub batches: Vec<(ClientId, Vec<Call>)>,
+    /// One for each client, so that the shard can overlap the cache misses of calls that have arrived one by one.
+    pub batches: IndexMap<ClientId, Vec<Call>, FixedState>,
     pub rejected_calls: Vec<RejectedCall>,
 }
 
@@ -70,10 +75,7 @@ impl DequeuedCalls {
             Error::not_applied(ErrorCode::DeadlineExceeded, format!("the timeout of {timeout_ms} ms ended in a queue"))
         } else {
             let units = estimate_call_units(&call);
-            match self.batches.iter_mut().find(|(id, _)| *id == client_id) {
-                Some((_, calls)) => calls.push(call),
-                None => self.batches.push((client_id, vec![call])),
-            }
+            self.batches.entry(client_id).or_default().push(call);
             return units;
         };
         self.rejected_calls.push(RejectedCall { client_id, call_id: call.id, error, saturated_group });
@@ -85,6 +87,8 @@ impl DequeuedCalls {
 pub(super) struct CallQueue {
     /// The work of the current iteration.
     used_units: usize,
+    /// The calls of the current iteration that have not waited.
+    admitted: DequeuedCalls,
     backlog: RoundRobin<GroupKey, RoundRobin<ClientId, VecDeque<(Instant, Call)>>>,
     /// The calls of the groups outside `backlog`, from when that has `MAX_SATURATED_GROUPS` until this is empty.
     burst: VecDeque<(Instant, GroupKey, ClientId, Call)>,
@@ -93,14 +97,14 @@ pub(super) struct CallQueue {
 }
 
 impl CallQueue {
-    /// Returns those of `calls` that run in this iteration, and queues the others.
+    /// Adds `calls` to this iteration, or queues them.
     pub fn admit_calls(
         &mut self,
         now: Instant,
         client_id: ClientId,
         mut calls: Vec<Call>,
         find_group: impl Fn(&Request) -> GroupKey,
-    ) -> Vec<Call> {
+    ) {
         let find_call_group = |call: &Call| call.request.as_ref().and_then(&find_group);
         let must_wait = |call: &mut Call| {
             // Credits complete accepted transfers, so they precede new ones. The windows of their senders bound them.
@@ -123,25 +127,30 @@ impl CallQueue {
                 self.backlog.get_queue(group).get_queue(client_id).push_back((now, call));
             }
         }
-        calls
+        match self.admitted.batches.entry(client_id) {
+            Entry::Occupied(batch) => batch.into_mut().append(&mut calls),
+            Entry::Vacant(batch) if !calls.is_empty() => _ = batch.insert(calls),
+            Entry::Vacant(_) => {}
+        }
     }
 
-    /// Ends the iteration, and returns the backlog's share of it.
+    /// Ends the iteration, and returns its calls, with the backlog's share of it.
     pub fn dequeue_calls(&mut self, now: Instant) -> DequeuedCalls {
-        let (mut dequeued, mut admitted_units) = (DequeuedCalls::default(), std::mem::take(&mut self.used_units));
+        let (mut dequeued, mut admitted_units) =
+            (std::mem::take(&mut self.admitted), std::mem::take(&mut self.used_units));
         if self.burst.front().is_some_and(|(queue_time, ..)| now - *queue_time > MAX_BURST_DELAY) {
             for (queue_time, group, client_id, call) in std::mem::take(&mut self.burst) {
                 self.backlog.get_queue(group).get_queue(client_id).push_back((queue_time, call));
             }
         }
         let is_node_overloaded = self.backlog.queues.len() > MAX_SATURATED_GROUPS || !self.burst.is_empty();
-        while admitted_units < ITERATION_UNITS
+        while admitted_units < OVERLOAD_ITERATION_UNITS
             && let Some((queue_time, _, client_id, call)) = self.burst.pop_front()
         {
             let max_delay = self.take_max_delay(client_id, call.id, MAX_BURST_DELAY);
             admitted_units += dequeued.add_call(client_id, call, now - queue_time, max_delay, None).max(1);
         }
-        let free_units = if is_node_overloaded { ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
+        let free_units = if is_node_overloaded { OVERLOAD_ITERATION_UNITS.saturating_sub(admitted_units) } else { 0 };
         let (max_units, mut used_units) = (free_units.max(MIN_BACKLOG_UNITS), 0);
         let (max_turn_units, mut turn_units) = (if is_node_overloaded { OVERLOAD_TURN_UNITS } else { 1 }, 0);
         let max_rejected_count = 4 * max_units;
@@ -261,17 +270,19 @@ mod tests {
     /// The group of a call is its ID divided by this.
     const IDS_PER_GROUP: u64 = 10_000;
 
+    /// Removes the calls that need not wait, and returns their number.
     fn admit_calls(queue: &mut CallQueue, now: Instant, client_id: u64, call_ids: Range<u64>) -> usize {
         let create_call = |id| {
             let request = TrimRequest { group: (id / IDS_PER_GROUP) as u32, ..Default::default() };
             Call { id, timeout_ms: 80, request: Some(request.into()) }
         };
         let find_group = |request: &Request| if let Request::Trim(trim) = request { Some(trim.group) } else { None };
-        queue.admit_calls(now, ClientId(client_id), call_ids.map(create_call).collect(), find_group).len()
+        queue.admit_calls(now, ClientId(client_id), call_ids.map(create_call).collect(), find_group);
+        list_call_ids(&std::mem::take(&mut queue.admitted)).len()
     }
 
     fn list_call_ids(dequeued: &DequeuedCalls) -> Vec<u64> {
-        dequeued.batches.iter().flat_map(|(_, calls)| calls).map(|call| call.id).collect()
+        dequeued.batches.values().flatten().map(|call| call.id).collect()
     }
 
     #[test]
@@ -344,7 +355,7 @@ mod tests {
             let call = Call { id: group.into(), ..Call::default() };
             queue.backlog.get_queue(Some(group)).get_queue(ClientId(1)).extend(vec![(now, call); 100]);
         }
-        let expected_ids = (0..ITERATION_UNITS).map(|index| (index / OVERLOAD_TURN_UNITS) as u64);
+        let expected_ids = (0..OVERLOAD_ITERATION_UNITS).map(|index| (index / OVERLOAD_TURN_UNITS) as u64);
         assert_eq!(list_call_ids(&queue.dequeue_calls(now)), Vec::from_iter(expected_ids));
     }
 
@@ -364,19 +375,33 @@ mod tests {
         let (mut queue, now) = (CallQueue::default(), Instant::now());
         admit_calls(&mut queue, now, 1, 0..2000);
         let calls = vec![Call { request: Some(Request::Deliver(Default::default())), ..Call::default() }];
-        assert_eq!(queue.admit_calls(now, ClientId(2), calls, |_| None).len(), 1);
+        queue.admit_calls(now, ClientId(2), calls, |_| None);
+        assert_eq!(queue.dequeue_calls(now).batches[&ClientId(2)].len(), 1);
+    }
+
+    #[test]
+    fn calls_of_one_client_share_a_batch_in_their_order() {
+        let (mut queue, now) = (CallQueue::default(), Instant::now());
+        for id in 0..300 {
+            let call = Call { id, timeout_ms: 80, request: None };
+            queue.admit_calls(now, ClientId(id % 2), vec![call], |_| None);
+        }
+        let dequeued = queue.dequeue_calls(now);
+        let expected_ids = Vec::from_iter((0..300).step_by(2).chain((1..300).step_by(2)));
+        assert_eq!((dequeued.batches.len(), list_call_ids(&dequeued)), (2, expected_ids));
     }
 
     #[test]
     fn delay_reduces_the_timeout_and_then_rejects_the_call() {
         let dequeue_after = |delay_ms, group_count| {
-            let (mut queue, now) = (CallQueue { used_units: ITERATION_UNITS, ..Default::default() }, Instant::now());
+            let (mut queue, now) =
+                (CallQueue { used_units: OVERLOAD_ITERATION_UNITS, ..Default::default() }, Instant::now());
             for first_id in (0..group_count).map(|group| group * IDS_PER_GROUP) {
                 admit_calls(&mut queue, now, 1, first_id..first_id + 1);
             }
             queue.dequeue_calls(now + Duration::from_millis(delay_ms))
         };
-        assert_eq!(dequeue_after(30, 1).batches[0].1[0].timeout_ms, 50);
+        assert_eq!(dequeue_after(30, 1).batches[0][0].timeout_ms, 50);
         let cases = [
             (80, 1, (ErrorCode::DeadlineExceeded, Some(0))),
             (101, 1, (ErrorCode::Overloaded, Some(0))),

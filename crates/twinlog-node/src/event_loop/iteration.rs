@@ -96,7 +96,7 @@ impl EventLoop {
                 }
             }
         }
-        self.serve_backlog(now, start_time);
+        self.serve_calls(now, start_time);
         self.shard.poll_outputs(now, &mut outputs);
         let guard = self.shard.get_rollback_guard();
         let is_trusted = guard.get_store_loss().is_none() && guard.get_inactive_reason().is_none();
@@ -116,7 +116,7 @@ impl EventLoop {
         Ok(if self.call_queue.has_backlog() { start_time } else { deadline })
     }
 
-    fn serve_backlog(&mut self, now: Now, start_time: Instant) {
+    fn serve_calls(&mut self, now: Now, start_time: Instant) {
         let dequeued = self.call_queue.dequeue_calls(start_time.into_std());
         for (client_id, calls) in dequeued.batches {
             self.shard.handle_input(now, Input::Calls { client_id, calls });
@@ -144,8 +144,8 @@ impl EventLoop {
                     Request::Append(append) if append.group.is_some() => append.group,
                     _ => request.validate_and_resolve_group(&metadata).ok(),
                 };
-                let calls = self.call_queue.admit_calls(now.into_std(), client_id, calls, find_group);
-                Some(Input::Calls { client_id, calls })
+                self.call_queue.admit_calls(now.into_std(), client_id, calls, find_group);
+                None
             }
             Event::Admin { request, reply } => {
                 Some(Input::Admin { request_id: self.admin_requests.insert(reply) as u64, request })

@@ -102,6 +102,6 @@ mod tests {
             (191, 4, Some(true), false),
             (192, 4, Some(false), true),
         ];
-        check_steps(256, &steps);
+        check_steps(240, &steps);
     }
 }
