@@ -99,9 +99,8 @@ impl Link {
         self.queue.make_contiguous().sort_by_key(|attempt_id| attempt_id.get_call_id());
     }
 
-    fn has_complete_batch(&self) -> bool {
-        let in_flight_count = self.congestion.outstanding_count.saturating_sub(self.queue.len());
-        self.queue.len() >= self.coalescing.get_batch_size(in_flight_count)
+    fn get_batch_size(&self) -> usize {
+        self.coalescing.get_batch_size(self.congestion.outstanding_count.saturating_sub(self.queue.len()))
     }
 
     fn wake_sender(&mut self) {
@@ -140,10 +139,11 @@ impl Dispatcher {
         link.congestion.record_attempt_start(attempt_id);
         link.coalescing.record_call(self.now_ms);
         match link.state {
-            ConnectionState::Established if link.has_complete_batch() => link.wake_sender(),
+            ConnectionState::Established if link.queue.len() >= link.get_batch_size() => link.wake_sender(),
             ConnectionState::Established if !link.has_flush_timer => {
                 link.has_flush_timer = true;
-                self.start_timer(self.now_ms + 1, Timer::Flush { node_id });
+                let wait_ms = link.coalescing.get_max_wait_ms(link.get_batch_size());
+                self.start_timer(self.now_ms + wait_ms, Timer::Flush { node_id });
             }
             ConnectionState::Closed => drop(self.check_reachable(node_id)),
             _ => {}
