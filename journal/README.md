@@ -43,6 +43,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Taking calls once per flush](node/call-batching.md)
 - [Bounding what one client can occupy](node/client-limits.md)
 - [The cost of a payment on the commit path](node/commit-path.md)
+- [150,000 transfers per second through a rack cut](node/transfers-through-a-cut.md)
 - [Thousands of connections, and their handshakes](node/connections.md)
 - [Producers of 10,000 clients](node/forgetting-producers.md)
 - [The stalls of unary calls, and the cost of forwarding](node/forwarding-cost.md)

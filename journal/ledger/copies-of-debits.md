@@ -25,4 +25,5 @@ These were compared on paper, and only the last was built.
 
 ## Cost
 
-Format version 6. While a destination relies on a tail, each of its channels takes one lookup per settlement, and one further record per outage. No measurement was made.
+Format version 6. While a destination relies on a tail, each of its channels takes one lookup per settlement, and one further record per outage. From version 7, the acknowledgement
+of new credits [saves that lookup](../node/transfers-through-a-cut.md#changes), and only a repeat needs it.
