@@ -53,7 +53,7 @@ pub use network::Target;
 pub use rejoin_check::run_rejoin_seed;
 pub use schedule::{
     RunSummary, run_backup_seed, run_consumer_seed, run_history_seed, run_ledger_seed, run_seed, run_slow_node_seed,
-    run_transfer_seed,
+    run_striped_wal_seed, run_transfer_seed,
 };
 pub use simulation::{Simulation, Statistics};
 pub use store_capacity::StoreCounts;

@@ -17,7 +17,7 @@ use tracing::Level;
 use twinlog_sim::{
     BenchmarkOptions, SlowNodeOptions, Statistics, Violation, run_backup_seed, run_benchmark, run_consumer_seed,
     run_history_seed, run_ledger_seed, run_rejoin_seed, run_seed, run_slow_node_benchmark, run_slow_node_seed,
-    run_transfer_seed,
+    run_striped_wal_seed, run_transfer_seed,
 };
 
 #[global_allocator]
@@ -57,6 +57,9 @@ struct Arguments {
     /// Make nodes slow, so that the other faults strike while commits bypass them
     #[arg(long, conflicts_with = "transfers")]
     slow_nodes: bool,
+    /// Protect even small WAL flushes with parity, and for odd seeds add transfers
+    #[arg(long, conflicts_with = "transfers")]
+    striped_wal: bool,
     /// The number of seeds that run in parallel [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -130,6 +133,8 @@ fn run_seeds(arguments: &Arguments, started_count: &AtomicU64, totals: &Mutex<To
         let seed = arguments.seed.wrapping_add(index);
         let result = if arguments.histories {
             run_history_seed(seed)
+        } else if arguments.striped_wal {
+            run_striped_wal_seed(seed)
         } else if arguments.ledgers {
             run_ledger_seed(seed)
         } else if arguments.rejoin {

@@ -141,6 +141,19 @@ pub fn run_slow_node_seed(seed: u64) -> Result<RunSummary, Violation> {
     catch_panic(|| run_schedule(seed, SimulationConfig::add_slow_nodes, (seed / 12).is_multiple_of(4)))
 }
 
+/// Like [`run_seed`], with WAL files that change between copies and parity at the simulation's small flushes. Odd seeds
+/// have transfers too.
+pub fn run_striped_wal_seed(seed: u64) -> Result<RunSummary, Violation> {
+    let edit_config = |config: &mut SimulationConfig| {
+        config.storage.min_striped_flush_bytes = 200;
+        config.storage.max_wal_file_bytes = config.storage.max_wal_file_bytes.max(16 << 10);
+        if config.seed % 2 == 1 {
+            config.draw_transfer_load();
+        }
+    };
+    catch_panic(|| run_schedule(seed, edit_config, false))
+}
+
 pub(crate) fn catch_panic(run: impl FnOnce() -> Result<RunSummary, Violation>) -> Result<RunSummary, Violation> {
     catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());

@@ -46,6 +46,13 @@ fn histories_and_reads_from_a_time_are_complete_under_faults() {
 }
 
 #[test]
+fn seeds_with_striped_wal_files_keep_every_promise() {
+    for seed in 0..16 {
+        twinlog_sim::run_striped_wal_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn one_seed_reproduces_a_run() {
     for seed in 0..20 {
         assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
