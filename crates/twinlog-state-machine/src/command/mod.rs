@@ -359,16 +359,17 @@ fn read_header<'a>(
     flags: u8,
     debit: Option<DebitRef<'a>>,
 ) -> Result<CommandHeader<'a>, DecodeError> {
-    let timestamp_ms = debit.map_or_else(|| decoder.read_varint(), |debit| Ok(debit.timestamp_ms))?;
+    let timestamp_ms = if let Some(debit) = debit { debit.timestamp_ms } else { decoder.read_varint()? };
     let mut header =
         CommandHeader { payer: debit.map(|debit| debit.payer), ..CommandHeader::new(format_version, timestamp_ms) };
     let id_flags = flags & (REQUEST_HAS_PRODUCER | REQUEST_HAS_IDEMPOTENCY_KEY);
     header.is_producer_timed = id_flags == REQUEST_HAS_TIMED_PRODUCER;
     let request_id = match id_flags {
         0 => None,
-        REQUEST_HAS_IDEMPOTENCY_KEY => Some(RequestId::IdempotencyKey(
-            debit.map_or_else(|| decoder.read_prefixed_bytes(), |debit| Ok(debit.reference))?,
-        )),
+        REQUEST_HAS_IDEMPOTENCY_KEY => Some(RequestId::IdempotencyKey(match debit {
+            Some(debit) => debit.reference,
+            None => decoder.read_prefixed_bytes()?,
+        })),
         _ => Some(RequestId::Producer(ProducerTag {
             producer_id: ProducerId(u128::from_le_bytes(decoder.read_array()?)),
             sequence: decoder.read_varint()?,

@@ -3,6 +3,26 @@
 //! A record's header has a checksum of its own, so that corruption of its body is attributed to one group. From format
 //! version 5, that checksum is *bound* to the directory's secret, to the frame and to the distance from the frame's end.
 //! No value can imitate such a header, so recovery can search for the records behind a corrupt header.
+//!
+//! At version 5, the checksum of a record's header is XORed with the low 32 bits of the XXH3-64 of `seed u64, distance
+//! u64`. The seed is the XXH3-64 of `magic [8], file number u64, last sequence of the frame u64`, and the distance is
+//! that from the body to the padded end of the frame. The record that installs a snapshot is written twice.
+//!
+//! | Kind | Record | Fields |
+//! |---|---|---|
+//! | 0 | Empty | |
+//! | 1 | Append | Applied index varint, entries |
+//! | 2 | Truncate | Last kept index varint |
+//! | 3 | Hard state | Length varint, bytes |
+//! | 4 | Create a replica or install a snapshot | `postcard(StoredReplicaV1)` |
+//! | 5, 6 | Remove, archive | |
+//! | 7 | Resume after a recovery that was not intact | `postcard(LogPosition, DiskStatus)` |
+//! | 8 | The same as 4, at version 2 | The protobuf message `StoredReplicaV2` |
+//! | 9 | The end of the log before an append that starts an epoch, at version 4 | `postcard(LogPosition)` |
+//! | 10 | The same as 1 after a forced recovery, at version 4 | Generation of the preceding entry varint, then as for 1 |
+//! | 11 | The same as 1 at the start of an epoch, at version 5 | `postcard(Option<Generation>, LogPosition)` of the preceding entry, then as for 1 |
+//! | 16 | The state of the node (R17), at version 2, under the group 2^32 - 1 | Length varint, bytes |
+//! | 17 | A change of a tail, at version 5, under its group plus 2^31 | `postcard(TailKey, WriteHeader)`, which is a deletion, an update or a copy, and the entries of an update |
 
 #[cfg(test)]
 mod tests;

@@ -7,6 +7,16 @@
 //! valid copy. Positions in this module refer to a single copy. An erased sector has the trailer of version 4 in any file, so the
 //! first frame decides the encoding, and no file is formatted again for it. From format version 7, a file for large flushes
 //! is [striped](stripes) instead.
+//!
+//! At version 4, the frames skip the last 8 bytes of each 512-byte sector. Those hold the first half of the magic, and
+//! the sector's checksum XORed with the low 32 bits of the XXH3-64 of `magic [8], position u64`. Every sector of a
+//! frame and of the 56 bytes after it is valid and durable before the frame is written, so a torn write leaves no
+//! invalid one. Before the WAL continues in the next file, it flushes an *end frame*, which has no record. Its last
+//! sequence is that of the previous frame.
+//!
+//! At version 6, a file has each 4 KiB page twice in a row. A trailer then starts with `file number << 10 | used bytes
+//! of the sector` as a u32, by which the later copy wins. Its checksum is bound to the magic XOR that value, and to the
+//! position in one copy plus 2^63. An erased sector keeps the trailer of version 4.
 
 mod stripes;
 

@@ -1,4 +1,31 @@
-//! The pages of a run, and their positions. `docs/internals/storage.md` describes all format versions.
+//! The pages of a run, and their positions.
+//!
+//! A row's hash is the 128-bit SipHash-1-3 of its key under the directory's secret. Expired producers have rows under
+//! the complement of that secret, idempotency keys under a third one, and system records under a fourth. A row's kind
+//! is 0, or 1 for a record that expires, or 2 for an idempotency key, whose position is the index of its entry instead
+//! of an offset. From version 4, an expiry has kind 1 and the tombstone bit at position 0. Kind 3, in the rows of
+//! losses only, is a record that may be deleted.
+//!
+//! In version 1, a page is up to 170 rows and a checksum u32, and a row is `hash [16], (kind << 62 | position << 1 | is
+//! a tombstone) u64`. Its filters are computed from the pages at each start. Such runs are rewritten in the background
+//! as version 2:
+//!
+//! ```text
+//! run         partitions of 256 pages and their summary, which zeros pad to 17 pages in all but the last
+//! page        rows, zeros up to 4 KiB in all but the last, length of the rows u16, checksum u32
+//! row         hash [16], (position << 4 | is a tombstone << 3 | kind << 1 | has a record) varint, [record bytes]
+//! record      an append command with only this record, without its key and without a result
+//! summary     last hash [16], length of the filter u32, bits 32 to 63 of each page's last hash u32, checksum u32,
+//!             filter, checksum u32
+//! filter      blocks of eight u64
+//! ```
+//!
+//! A hash is two u64, of which the first decides the order. A key's block is `low 32 bits of the first × block count >>
+//! 32`. In word `i` of it, the key sets the bit that bits `6i` to `6i + 5` of the second name. The manifest holds the
+//! sizes of a run's pages and partitions.
+//!
+//! At version 4 it also holds a seed, which differs for each run. Each checksum in the run is XORed with the low 32
+//! bits of the XXH3-64 of `seed u64, position in the run u64`. Runs without a seed are rewritten in the background.
 
 use std::ops::Range;
 

@@ -26,7 +26,8 @@ pub(super) enum PageRole {
     Parity { data_page_count: u8 },
 }
 
-/// The first word of a trailer: `file number << 12 | used bytes / 8 << 6 | distance or count << 2 | role`.
+/// The first word of a trailer: `file number << 12 | used bytes / 8 << 6 | distance or count << 2 | role`. The second is a
+/// checksum, as in a mirrored sector.
 #[derive(Clone, Copy)]
 struct Trailer {
     /// Only the low bits.
