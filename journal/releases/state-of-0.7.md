@@ -38,17 +38,10 @@ Not run at full size: the floor, a real partition, a rack's power loss, leaders 
 | `transfers-node-shape` | CPU per call | 0.50 to 0.58 with the profile-guided build, 0.66 to 0.73 without | 0.6 |
 | | Bytes per call | 0.92 to 0.95 | 0.85 |
 | Saturated payments | Rate | 1.07 to 1.27 | 1.4 |
-| Saturated transfers | Rate | **0.55 to 0.85 at 48d5688a: a regression** | 1.6 |
+| Saturated transfers | Rate | 1.4 in single runs, and no second collapses | 1.6 |
 
 That comparison is in [the commit path](../node/commit-path.md#the-commit-path-of-070). Thread pinning, a fifth of the first gain, needs eight CPUs.
-Three alternating runs of `transfers-full-rate --rate 400000 --duration-s 8`, each with and without bypasses, narrow the regression:
-
-| Commit | Calls/s | A second before the first checkpoints | The worst second | Bytes per call |
-|---|---|---|---|---|
-| e86e4581, before the ledgers | 314,000 to 357,000 | About 380,000 | 129,000 to 238,000 | 4,000 to 4,600 |
-| 4fd44c4f | 240,000 to 311,000 | About 370,000 | 8,000 to 129,000 | 5,200 to 6,700 |
-
-The bypasses make no difference, and none started. The loss is in the seconds of the checkpoints, so the larger entries of the ledgers and the disk are the suspects. The wait of credits for their group's next entry is in that range too.
+[The regression of saturated transfers](../storage/bytes-of-a-transfer.md) is removed: a call writes 2,500 bytes instead of 6,500, with smaller entries and [parity in the WAL](../storage/wal-parity.md). CPU time is now the limit.
 
 Two runs of 21d3e5c7 through their faults, on a quiet machine and without a violation, miss every target. The first of each had much stolen CPU time.
 
@@ -64,7 +57,7 @@ Three alternating runs of the first 28 s of `transfers-full-rate`, with equal pr
 | 0.6.0 | 23 to 27, 176 to 211 | 294,000, 157,000, 135,000 | 4,684, 20, 38 | 9 to 12 s | About 4,000 |
 | 5e7468b6 | 18 to 21, 116 to 159 | 272,000, 343,000, 176,000 | 36,000, 170,000, 23,000 | 11 to 14 s | About 5,100 |
 
-The changes to unary calls, to the Rust client and to the WAL's second copy are not built, and the README's table is that of 0.6.0.
+The changes to unary calls and to the Rust client are not built, and the README's table is that of 0.6.0.
 
 ## 80 TB and the ledger
 
@@ -73,12 +66,12 @@ The changes to unary calls, to the Rust client and to the WAL's second copy are 
 | [Scans](../storage/scan-index.md) | They no longer grow with the history. The index costs 12% of the saturated rate on large groups, against a budget of 3%. |
 | [Divided backup and restore](../ledger/divided-backup.md) | 197 and 109 MB/s per process, against 200. Scaling on separate disks is not measured. |
 | [Placement](../cluster/rebalance-by-size.md) | By size, not yet by load |
-| Ledgers, account rules, a payment's identity, card holds | Built in all interfaces. They add 8% to a transfer's instructions, against a budget of 5%. Two of the three copies of the payer and the reference could be derived, which changes the format. |
+| Ledgers, account rules, a payment's identity, card holds | Built in all interfaces. They add 7% to a transfer's instructions, against a budget of 5%. An entry is parsed about ten times. |
 | Not started | The statement from the archive, the day's close, the file of transfers, the health port and the panels |
 
 ## Next steps
 
-1. Remove the regression of saturated transfers, while the format may still change. Find why a healthy `transfers-full-rate` has a p99 of 200 at 40% of its saturated rate.
+1. Lower the CPU time of small batches, which fill the machine in a healthy `transfers-full-rate`.
 2. Narrow the checks that [the second reader](../checks/review-of-changed-tests-0.7.md#the-second-series-of-changes) found weaker, first the simulator's check of X23. Then diagnose the seeds below. Most are one kind: a small disk that pairs late.
 3. Model-check the relay's route and its parallel read, and run them beside processes of 0.6.0.
 4. Run `.ci/run --release`, which never has. Format 7 has no fixture. The documents have about 93,000 words, against a limit of 88,000.
