@@ -13,6 +13,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Failover to one rack](protocol/failover-to-one-rack.md)
 - [One claim decides a cut](protocol/takeover-claim.md)
 - [A takeover that leaves the witness to the fences](protocol/quiet-takeover.md)
+- [The longest stalls after a leader hangs](protocol/hung-leader.md)
 - [The stall of a takeover](protocol/takeover-preparation.md)
 - [Verdicts that no delay can produce](protocol/false-verdicts.md)
 - [The work after a heal](protocol/heal-storm.md)
@@ -126,6 +127,7 @@ One file for each design decision, with the options that were tried and their fi
 
 - [Batched reads of node records](witness/batched-reads.md)
 - [Relays that cost no round trip, and no window of loss](witness/parallel-relay-reads.md)
+- [Reading etcd in one round trip](witness/all-member-reads.md)
 - [A large cluster multiplied its own storm](witness/storm-amplification.md)
 - [Batches and a WAL in the CAS service](witness/cas-service-throughput.md)
 - [The CAS service: transport, failover and empty disks](witness/cas-service.md)

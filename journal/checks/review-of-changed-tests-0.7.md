@@ -80,7 +80,7 @@ A second model read these, and ran none.
 | Test | Verdict | What would restore it |
 |---|---|---|
 | `follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_offers` | **Weaker.** The bound of 7 s applies to the catch-up, and no longer to the pairing. | Require the pairing within 7 s, plus `max_rejoin_delay` only if the disk has filled twice. |
-| The simulated benchmark of a hung node | **Weaker.** After a failure at 192 ms, the bound of 180 ms applies to the median of five seeds, as do four other bounds. | Assert each for every seed. The stall needs a fix in the product. |
+| The simulated benchmark of a hung node | **Weaker.** After a failure at 192 ms, the bound of 180 ms applies to the median of five seeds, as do four other bounds. | Done: [the stall is fixed](../protocol/hung-leader.md), and each bound holds for every seed. |
 | `schedules_are_valid_repeatable_and_use_every_kind` | It exempts the new fault `bandwidth`, which no schedule draws. | Give that fault a weight. |
 | `transfers_of_format_5_are_recovered_from_their_tails_and_restored_from_their_backup` | Slightly weaker. It finalizes before the recovery, as the manual says. | Assert that the empty node does not join before that. |
 | `register_chains.rs`, the metadata merge, the audit's check of a message | As strict | |

@@ -10,16 +10,16 @@ Times are in ms. The [runs on separate machines](../cluster/full-size-0.7.md#the
 | | The same for p99 at the leader | 3.8 | 2.2 | 1.8 | The same. The clients' p99 is 8.7 healthy and 13.8 on one copy. |
 | | p99 of the worst second | 445 | 83 | 150 | Met |
 | | All paired after | 2,900 | 1,600, with transfers 4,700 | 1,000 | The rejoin delay of a machine that stalls during the catch-up, and the start of the barrier |
-| 600 nodes, etcd | p50 on one copy over healthy | 13 | 3.5 | 2.5 | A read takes 3.5 round trips, and one member serves all. |
+| 600 nodes, etcd | p50 on one copy over healthy | 13 | 3.5 | 2.5 | [Relays now ask all members at once](../witness/all-member-reads.md), which saves 0.5 to 2 ms with the store alone. etcd's garbage collector limits the p99. |
 | | Worst second, failed calls | 2,067, 73 | 190, 0 | 400, 0 | Met |
 | 1,950 nodes | p50 on one copy over healthy, failed calls | 55, 8.4% | 1.85, 0 | 2.5, 0 | Met, at 20,000/s |
 | `node-shape` | Stall of the cut | About 135 | 71 to 74 | 80, with p99 under 10 | Not repeated with [the last pacing](../protocol/catch-up-pacing.md) |
-| | A leading node hangs | | 129 to 139, on a busy machine | 150 | The simulator has up to 190 after the last change. |
+| | A leading node hangs | | 129 to 139, on a busy machine | 150 | [The simulator now has 119 to 129](../protocol/hung-leader.md), and up to 157 on shared hosts. No real run has that change. |
 | | The leaders' rack hangs | | 146 to 169, on a busy machine | 150 | The first commit takes 34. |
 | `transfers-node-shape` | Credit p99 in the catch-up | 753 | 260 to 286 | 200 | [The barrier](../ledger/credits-after-their-debits.md) |
 | `limited-link` | Failovers, use of the link, p99 over healthy | | 0, 83%, 3.4 to 3.8 | 0, 70%, 2 | Probably the shared disk |
 
-Not run at full size: the floor, a real partition, a rack's power loss, leaders in both racks with payments, and higher rates at 1,950 nodes. `local up` starts no relays by default. One transfer for many small groups is not built.
+Not run at full size: the floor, a real partition, a rack's power loss, leaders in both racks with payments, and higher rates at 1,950 nodes. One transfer for many small groups is not built.
 
 ## Slow machines and rebuilds
 
@@ -73,7 +73,7 @@ The changes to unary calls and to the Rust client are not built, and the README'
 
 1. Lower the CPU time of small batches, which fill the machine in a healthy `transfers-full-rate`.
 2. Narrow the checks that [the second reader](../checks/review-of-changed-tests-0.7.md#the-second-series-of-changes) found weaker, first the simulator's check of X23. Then diagnose the seeds below. Most are one kind: a small disk that pairs late.
-3. Model-check the relay's route and its parallel read, and run them beside processes of 0.6.0.
+3. Run `node-shape-leader-faults` on a quiet machine, and split the first commit after a hung rack into its waits.
 4. Run `.ci/run --release`, which never has. Format 7 has no fixture. The documents have about 93,000 words, against a limit of 88,000.
 
 ## Open bugs without a test

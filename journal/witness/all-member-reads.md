@@ -45,7 +45,7 @@ The values count if their revision is the highest. Otherwise the relay reads the
 
 ## Results
 
-`measure_records` with 299 nodes and 150,000 writes/s on 13 machines, three store machines of eight cores, relays of four, and etcd 3.5.30 with TLS. Each series had other hosts, with a round trip of about 1.6.
+`measure_records` with 299 nodes and 150,000 writes/s on 13 machines, three store machines of eight cores, relays of four, and etcd 3.5.30 with TLS. Each series had other hosts, with a round trip that we estimate at 1.6.
 Each figure is the median over the 13 machines in one run of 5 s: p50 / p99 of the wait. Several figures are repeats.
 
 | Series | Relays, their reads/s | Ordinary read | All members | With turns | CAS service at 8,000/s |
