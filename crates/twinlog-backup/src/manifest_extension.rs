@@ -31,7 +31,8 @@ pub(crate) struct ManifestExtension {
     /// series beyond their time, or were not copied yet.
     #[prost(message, repeated, tag = "5")]
     pub recoveries: Vec<Recovery>,
-    /// By group, where a forced recovery has cut off the earlier series, if the one that starts in this file lacks that index.
+    /// By group, where a forced recovery has cut off the series before the one that starts in this file. Release 0.6 sets it
+    /// only if the new one lacks that index.
     /// The file has a row for each, so that a query can omit the lost entries.
     #[prost(btree_map = "uint32, uint64", tag = "6")]
     pub first_lost_indexes: BTreeMap<u32, u64>,

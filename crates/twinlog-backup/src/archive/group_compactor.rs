@@ -82,8 +82,8 @@ pub(super) struct GroupCompactor {
     /// The number of the latest entry's day.
     day: Option<u64>,
     has_sparse_append: bool,
-    /// The group's last series in the last log file.
-    latest_series: Series,
+    /// As the last log file has them, without placeholders.
+    stored_series: Vec<Series>,
     /// Set at the first entry that is too recent.
     is_stopped: bool,
 }
@@ -102,7 +102,7 @@ impl GroupCompactor {
             pending: None,
             day: None,
             has_sparse_append: false,
-            latest_series: series.iter().copied().rfind(|series| !series.is_placeholder()).unwrap_or_default(),
+            stored_series: series.iter().copied().filter(|series| !series.is_placeholder()).collect(),
             is_stopped: false,
         })
     }
@@ -128,8 +128,9 @@ impl GroupCompactor {
                 );
                 self.start_series(series, manifest.extension.first_lost_indexes.get(&group).copied()).await?;
             }
-            let is_latest_series = series.number == self.latest_series.number;
-            self.progress.generation = if is_latest_series { self.latest_series.generation } else { series.generation };
+            let latest_series = self.stored_series.last().filter(|latest| latest.number == series.number);
+            let is_latest_series = latest_series.is_some();
+            self.progress.generation = latest_series.unwrap_or(series).generation;
             self.progress.next_file = number;
             for item in items {
                 // The archive must not end in a series that a forced recovery has replaced.
@@ -146,18 +147,34 @@ impl GroupCompactor {
         Ok(())
     }
 
-    /// Removes the records that `series` replaces: those that it has again, and those from `first_lost_index` on.
+    /// Returns the first index whose archived entry `series` replaces. None that it lacks may be removed unless it is lost.
+    fn find_first_replaced_index(&self, series: &Series, first_lost_index: Option<u64>) -> u64 {
+        if series.generation == self.progress.generation {
+            return u64::MAX;
+        }
+        let stored_series = self.stored_series.iter().find(|stored| stored.number == series.number);
+        let end_index = stored_series.unwrap_or(series).last_index + 1;
+        match first_lost_index {
+            // A trim can end a series before it has copied the entries that the recovery has kept.
+            Some(index) if end_index < index.min(self.progress.last_index + 1) => index,
+            // The kept replica can have entries before that index that were never committed, so the series is the better source.
+            index => index.unwrap_or(u64::MAX).min(series.compacted_index + 1),
+        }
+    }
+
+    /// Removes the records that `series` replaces, and continues after the others.
     async fn start_series(&mut self, series: &Series, first_lost_index: Option<u64>) -> Result<()> {
         if self.pending.is_some() {
             self.commit_progress().await?;
         }
-        let first_replaced_index = (series.compacted_index + 1).min(first_lost_index.unwrap_or(u64::MAX));
+        let first_replaced_index = self.find_first_replaced_index(series, first_lost_index);
         let (archive, mut index) = (self.archive.clone(), self.wait_for_commit().await?);
         self.commit_task = Some(tokio::spawn(async move {
             remove_records(&archive, &mut index, |position| position.log_index >= first_replaced_index).await?;
             Ok(index)
         }));
-        (self.progress.series, self.progress.last_index, self.day) = (series.number, 0, None);
+        let last_index = self.progress.last_index.min(first_replaced_index.saturating_sub(1));
+        (self.progress.series, self.progress.last_index, self.day) = (series.number, last_index, None);
         Ok(())
     }
 

@@ -179,6 +179,22 @@ async fn forced_recovery_removes_its_lost_records() {
 }
 
 #[tokio::test]
+async fn interrupted_series_removes_no_record_that_the_cluster_has_kept() {
+    for (generation, first_lost_index) in [(1, None), (7, Some(21))] {
+        let mut log = TestLog::create().await;
+        log.add_days(0..10).await;
+        // It copies one day again, before a trim up to the backup's earlier cursor overtakes it.
+        log.start_series(4, generation);
+        log.first_lost_index = first_lost_index;
+        log.add_days(2..3).await;
+        log.start_series(20, generation);
+        log.add_days(10..12).await;
+        assert_eq!(log.compact_before(20, false).await.unwrap().gaps, []);
+        log.assert_days(0..20, 0..12).await;
+    }
+}
+
+#[tokio::test]
 async fn missing_log_file_stops_the_compaction_unless_gaps_are_allowed() {
     let mut log = TestLog::create().await;
     for days in [0..2, 2..4, 4..6] {

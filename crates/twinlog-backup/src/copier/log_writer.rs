@@ -163,7 +163,7 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
                 generation = part.series.generation,
                 "after a forced recovery or a trim, the log does not continue the backup, so the group is copied again"
             );
-            let first_lost_index = part.iterate_compacted_recoveries(series).map(|(_, index)| index).min();
+            let first_lost_index = part.find_first_lost_index(series);
             manifest.extension.first_lost_indexes.extend(first_lost_index.map(|index| (group, index)));
         }
         stored.series.push(part.series);

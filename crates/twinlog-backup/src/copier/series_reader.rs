@@ -120,6 +120,15 @@ impl SeriesPart {
             .filter(|(generation, index)| *generation > previous.generation && *index <= self.series.compacted_index)
     }
 
+    /// Returns the first index that the forced recoveries after the `previous` series have lost. If the leader does not know
+    /// that of its own generation, only one that this series lacks is of use.
+    pub fn find_first_lost_index(&self, previous: &Series) -> Option<u64> {
+        let is_complete = self.status.first_lost_indexes.contains_key(&self.series.generation);
+        let recoveries =
+            self.status.first_lost_indexes.iter().filter(|(generation, _)| **generation > previous.generation);
+        recoveries.map(|(_, index)| *index).min().filter(|index| is_complete || *index <= self.series.compacted_index)
+    }
+
     /// Takes the times that no snapshot may be selected for, as far as the part shows them.
     pub fn take_skipped_times(&mut self) -> impl Iterator<Item = Range<u64>> {
         self.skipped_times.drain(..).chain(self.undated_commands.find_pending_times(&self.series))
@@ -296,6 +305,7 @@ mod tests {
         let part = SeriesPart::new(Series { generation: 9, compacted_index: 35, ..Series::default() }, status);
         let previous = Series { generation: 5, ..Series::default() };
         assert_eq!(Vec::from_iter(part.iterate_compacted_recoveries(&previous)), [(7, 20), (8, 30)]);
+        assert_eq!(part.find_first_lost_index(&Series { generation: 8, ..previous }), Some(40));
     }
 
     #[test]
