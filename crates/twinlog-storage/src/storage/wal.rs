@@ -439,13 +439,17 @@ impl Wal {
     }
 
     /// Deletes the files that recovery no longer needs, except for a small one to reuse, and lets a checkpoint free the
-    /// others.
+    /// others. If that ends a full disk, only two files of the smallest size stay.
     fn delete_unused_wal_files(&mut self, context: &mut Context, is_checkpoint_running: bool) {
         let first_needed_number = self.first_needed_file_number;
-        let (max_size, max_spare_size) = (get_file_size_limits(context).1, get_max_spare_size(context));
+        let (min_size, max_size) = get_file_size_limits(context);
+        // Without replicas, no trim can end a full disk instead.
+        let needs_all_space = context.space.is_full_by_at_most(self.get_file_bytes().saturating_sub(2 * min_size));
+        let (max_size, max_spare_size) =
+            if needs_all_space { (min_size, min_size) } else { (max_size, get_max_spare_size(context)) };
         let is_unused = |file: &WalFileInfo| file.number < first_needed_number;
         loop {
-            let has_spare = self.full_files.get(1).is_some_and(is_unused);
+            let has_spare = needs_all_space || self.full_files.get(1).is_some_and(is_unused);
             match self.full_files.pop_front_if(|file| is_unused(file) && (has_spare || file.size > max_spare_size)) {
                 Some(file) => delete_wal_file(context, file),
                 None => break,

@@ -22,8 +22,11 @@ fn deletion_of_an_archive_frees_a_full_disk_and_keeps_other_archives() {
     [GROUP, OTHER_GROUP].into_iter().for_each(|group_id| assert!(node.storage.quarantine_replica(group_id).is_ok()));
     let mut log = node.create_group(GROUP);
     node.put_keys(GROUP, &mut log, 0..3);
-    disk.set_capacity(Some(disk.get_used_bytes()));
-    node.run_for(Duration::from_secs(5));
+    // The second round takes the space that the node frees in its WAL.
+    for _ in 0..2 {
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        node.run_for(Duration::from_secs(5));
+    }
     assert!(node.storage.get_pressure().is_disk_full && node.storage.get_quarantined_bytes() > 200_000);
     let hashes = node.storage.hash_quarantined_replicas();
     node.storage.delete_quarantined_replicas(GROUP);
