@@ -137,9 +137,7 @@ Figures are three alternating runs of 5 to 8 s before any fault, on a 32-core vi
 | `peak-payments --rate 1200000` | Calls/s, in thousands | 571, 348*, 485* | | 697, 371*, 615* | 1.4 times: **missed**, 1.07 to 1.27 |
 | `transfers-full-rate --rate 400000` | The same | 301, 108*, 269* | 193, 78*, 234* | 161, 143*, 161 | 1.6 times: **missed, and a regression** |
 
-**The regression is not explained.** The nodes then use 14 to 17 cores instead of 18 to 21, a write puts a quarter to a half more bytes on the disks, and the median call times out. b59910a5, which precedes the bypass by default and the ledgers,
-completed 301,000 to 350,000 in another series. On an overloaded machine, one run of 12 nodes started 542 bypasses and completed almost nothing, but runs without the bypass and of 0.6.0 collapsed there too.
-The next step is this workload on a quiet machine with and without `shard.bypass_slow_nodes`.
+**The regression came from the disk's sustained rate, and from background jobs that fell behind.** [The bytes of a transfer](../storage/bytes-of-a-transfer.md) has the causes, the fixes and the later comparison.
 
 ### Each change by itself
 
@@ -178,7 +176,7 @@ and the detection of a slow disk relies on that. So it was not built.
 
 ### Parity instead of the second copy
 
-Not built. A flush of one page writes two either way, so the user's shape gains nothing. Saturated payments on tmpfs completed 767,000, 788,000 and 952,000 per second against 721,000, 681,000 and 760,000 on the disk. That bounds the gain of
+[Built later](../storage/wal-parity.md), against this first assessment: a flush of one page writes two either way, so the user's shape gains nothing. Saturated payments on tmpfs completed 767,000, 788,000 and 952,000 per second against 721,000, 681,000 and 760,000 on the disk. That bounds the gain of
 writing nothing at 6 to 25%, and parity removes under half of the bytes. A stripe would also survive fewer bad pages than two copies do.
 
 ### Where the time goes at 250 writes/s per node

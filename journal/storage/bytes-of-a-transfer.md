@@ -73,6 +73,16 @@ With a receipt of 128 bytes, the entry of the debit shrinks by about 110 of its 
 The parser resolves each reference to a slice of the header, so a `RecordRef` is complete and nothing is allocated. The encoder shares whatever equals the header, and writes everything out for a header without its key.
 So a compaction that drops an expired key can enlarge an entry, by at most the debits of its local credits. An outbox record has its debit as an attribute, because its value must be contiguous.
 
+Instructions per transfer, by Callgrind as in [the account rules](../ledger/account-rules.md#cost). The last row includes other changes of the same days.
+
+| | Both shards | With the storage jobs and the harness |
+|---|---|---|
+| e86e4581, before the ledgers | 82,800, from that entry | 115,800 |
+| f531ad97 | 85,500 | 127,800 |
+| a86e2cc1 | 88,400 | 124,500 |
+
+Copies and checksums fell, and each pass over an entry got slower. So the ledgers still cost 7%, against a budget of 5%.
+
 ## Where features meet
 
 [Parity](wal-parity.md#where-features-meet) has its own table.

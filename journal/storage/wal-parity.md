@@ -48,6 +48,11 @@ By itself, at `transfers-full-rate --rate 400000 --duration-s 8` on a quiet mach
 
 The encoding takes 0.06% of the machine's samples.
 
+## What failed
+
+One of 1,800 seeds of `twinlog-sim --striped-wal` filled a disk with its WAL, and never paired. Slow jobs had left it without a prepared file, so each small flush extended a striped file by 8 KiB, of which the free space counted a few hundred bytes.
+A full disk also deleted the prepared file before the WAL had left the striped one. The padding now counts, a file is striped only while twice `min_free_disk_mb` is free, and a full node switches files before it deletes one.
+
 ## Where features meet
 
 | Feature | Effect | Test |
@@ -58,7 +63,7 @@ The encoding takes 0.06% of the machine's samples.
 | Forced recovery and repair | The stream has the same frames, so entries behind a loss are found as before. | `corruption_beyond_the_parity_…`, `random_faults_lose_nothing_with_striped_wal_files` |
 | Backup and restore | A backup reads no WAL file. | |
 | Retention | None | |
-| Full disk | A full node leaves a striped file at once, and stripes no other. Without a prepared file, each flush extends it by at least 8 KiB. | `random_faults_lose_nothing_with_striped_wal_files` |
+| Full disk | A node that is short of space leaves a striped file, and stripes no other. Until it has a prepared file, each flush takes at least 8 KiB. | `padding_of_small_flushes_…`, `wal_leaves_a_striped_file_…` |
 | Access lists | None | |
 | Wrong clock | It uses no time. | |
 | Rolling upgrade | No file is striped below format version 7. | `only_large_flushes_…` |

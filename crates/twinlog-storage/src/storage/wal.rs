@@ -305,13 +305,13 @@ impl Wal {
 
     /// Returns the encoding for a file that starts with a flush of `byte_count` bytes. A striped flush starts at a page, so
     /// small ones would fill the file with padding.
-    fn select_encoding(&mut self, context: &Context, byte_count: u64, lacks_space: bool) -> FileEncoding {
+    fn select_encoding(&mut self, context: &Context, byte_count: u64, is_space_short: bool) -> FileEncoding {
         let min_bytes = context.disk.config.min_striped_flush_bytes;
         // A single large flush says little about the next ones.
         let total_bytes = self.mean_flush_bytes * (FLUSH_SMOOTHING_DIVISOR - 1) + byte_count.min(4 * min_bytes);
         self.mean_flush_bytes = total_bytes / FLUSH_SMOOTHING_DIVISOR;
         let is_striped =
-            self.mean_flush_bytes >= min_bytes && !lacks_space && context.get_format_version() >= ClusterVersion::V7;
+            self.mean_flush_bytes >= min_bytes && !is_space_short && context.get_format_version() >= ClusterVersion::V7;
         if is_striped { FileEncoding::Striped } else { FileEncoding::Mirrored }
     }
 
@@ -329,14 +329,17 @@ impl Wal {
             self.flush = Some((context.timers.get_time(), batch.records.len() as u64));
             // Without a prepared file the current one grows, which is slower but does not stall.
             let is_lost = self.is_current_file_lost();
-            let encoding = self.select_encoding(context, batch.records.len() as u64, lacks_space);
+            // Without a prepared file, the padding of small striped flushes would take the space that a trim needs.
+            let is_space_short =
+                lacks_space || context.space.get_usable_bytes() < context.disk.config.min_free_disk_bytes.cast_signed();
+            let encoding = self.select_encoding(context, batch.records.len() as u64, is_space_short);
             writer.set_encoding(encoding);
             let current_encoding = writer.get_file_info().encoding;
             let is_outdated = !current_encoding.has_redundancy();
             let needs_file = std::mem::take(&mut self.is_switch_requested)
                 || !writer.has_space(batch)
                 || is_outdated
-                || (lacks_space && current_encoding == FileEncoding::Striped);
+                || (is_space_short && current_encoding == FileEncoding::Striped);
             if let Some(file) = self.prepared_file.take_if(|_| needs_file) {
                 if !is_lost {
                     self.full_files.push_back(writer.get_file_info());
@@ -348,6 +351,12 @@ impl Wal {
                 if is_lost || is_outdated {
                     context.request_checkpoint();
                 }
+            }
+            if writer.get_file_info().encoding == FileEncoding::Striped {
+                // The records count with two copies, but a small striped flush takes two pages.
+                let record_bytes = batch.records.len() as u64;
+                let file_bytes = FileEncoding::Striped.compute_write_bytes(record_bytes);
+                context.space.record_consumption(file_bytes.saturating_sub(MAX_COPY_COUNT * record_bytes));
             }
         }
         let flush = move |disk: &Disk| {
@@ -455,15 +464,17 @@ impl Wal {
                 None => break,
             }
         }
-        let is_last_file = self.inherited_files.is_empty();
-        if let Some(file) = self.prepared_file.take_if(|file| is_last_file && file.info.size > max_spare_size) {
+        // The WAL must leave a striped file first, because another program may take the space of the deleted one.
+        let must_switch = context.space.is_full() && self.current_file.encoding == FileEncoding::Striped;
+        let may_delete = self.inherited_files.is_empty() && !must_switch;
+        if let Some(file) = self.prepared_file.take_if(|file| may_delete && file.info.size > max_spare_size) {
             // A small file of the same name is prepared after the deletion.
             self.is_preparing = true;
             self.recreated_file_count += 1;
             delete_wal_file(context, file.info);
         }
         // The current file can grow to any size during a burst.
-        if self.current_file.size > max_size {
+        if must_switch || self.current_file.size > max_size {
             self.request_file_switch(context);
         }
         if self.full_files.back().is_some_and(|file| !is_unused(file))

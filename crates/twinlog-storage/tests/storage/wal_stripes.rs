@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twinlog_storage::{
-    ClusterVersion, DiskImage, DiskStatus, PAGE_BYTES, SimulatedFileSystem, StorageConfig, find_redundant_position,
-    is_mirrored_page,
+    ClusterVersion, DiskImage, DiskStatus, FileSystem, JobClass, PAGE_BYTES, SimulatedFileSystem, StorageConfig,
+    find_redundant_position, is_mirrored_page,
 };
 
 use crate::model::ModelLog;
@@ -239,4 +239,47 @@ fn no_crash_or_power_loss_looks_like_corruption_while_the_encoding_changes() {
             }
         }
     }
+}
+
+#[test]
+fn padding_of_small_flushes_counts_against_the_free_space_while_no_background_job_runs() {
+    const MIN_FREE_BYTES: u64 = 1 << 20;
+    let disk = SimulatedFileSystem::default();
+    disk.set_capacity(Some(4 * MIN_FREE_BYTES));
+    let config = StorageConfig {
+        min_free_disk_bytes: MIN_FREE_BYTES,
+        min_striped_flush_bytes: 0,
+        min_wal_file_bytes: 16 << 10,
+        ..StorageConfig::default()
+    };
+    let (mut node, mut log) = open_new_node(&disk, config, ClusterVersion::NEWEST);
+    node.run_for(Duration::from_secs(2));
+    while !node.storage.lacks_space() {
+        node.storage.append_entries(GROUP, &[log.push_records(&[(format_key(0), None)], None)]).unwrap();
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        let flushes = Vec::from_iter(node.jobs.extract_if(.., |job| job.get_class() == JobClass::Wal));
+        flushes.into_iter().for_each(|job| node.storage.complete_job(job.run()));
+    }
+    let available_bytes = disk.get_available_bytes().unwrap();
+    assert!(available_bytes > MIN_FREE_BYTES / 2, "available_bytes is {available_bytes}");
+}
+
+#[test]
+fn wal_leaves_a_striped_file_when_another_program_takes_all_free_space() {
+    let disk = SimulatedFileSystem::default();
+    let (mut node, mut log) = open_striped_node(&disk, 16 << 10);
+    measure_amplification(&mut node, &mut log, 10_000);
+    for _ in 0..200 {
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        node.storage.poll_jobs(node.now, &mut node.jobs);
+        // The other program is faster than the job after this one.
+        if let Some(job) = node.jobs.pop() {
+            node.storage.complete_job(job.run());
+        }
+        node.now = node.now + Duration::from_millis(20);
+    }
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    append_value(&mut node, &mut log, b"the last value".to_vec());
+    let (name, position) = find_bytes(&disk, ".wal", b"the last value");
+    assert!(is_mirrored_page(&disk.save_image().0[&name], position));
 }
