@@ -24,7 +24,7 @@ Not tested: more than one group, full disks, corruption, drains, `recover`, `reb
 
 ## Retained tails, repair and takeover
 
-Another model that wrote none of the code read it, and ran about 140 histories with [a driver](../../scripts/tail-faults/run.py): 6 nodes, 12 groups, the CAS service, a debug build and a busy machine.
+Another model that wrote none of the code read it, and ran about 140 histories with a driver (`scripts/tail-faults/run.py` at 5ea4e595): 6 nodes, 12 groups, the CAS service, a debug build and a busy machine.
 Each replica of the survivor's 4 groups had its own writer and reader, for 200 to 1,600 payments per run. Two of those groups got only reads from the cut until the fault, so that T9 applied.
 The check requires each acknowledged payment once at its offset, no reply older than one that preceded its call, and paired groups at the end.
 

@@ -157,3 +157,42 @@ The run also showed [that lightly loaded nodes populate huge pages](../node/huge
 
 **Questions.** Do the new relay budget and the read of all etcd members reach the targets on one copy? Do 600 nodes pair within a second with transfers?
 What do a real partition and a rack's power loss cost? Which placement of leaders is better at this size, and what breaks at 1,950 nodes with a higher rate?
+
+Eight relays had four cores each, and etcd ran with `GOGC=800`. Almost no CPU time was stolen. No history had a violation. The last two questions were left for the next series, to keep its budget.
+
+| Run, p50 / p99 | Healthy | One copy | Over healthy (target) | The same for p99 at the leader | Worst second, longest call | Paired after | Failed calls |
+|---|---|---|---|---|---|---|---|
+| The floor | 3.6 / 13.4 | | | | | | |
+| Payments, CAS service | 3.9 / 14.7 | 8.3 / 26 | 2.13 (1.8) | 3.0 (1.8) | 103, 144 | 1.01 s | 0 |
+| etcd with TLS | 4.0 / 12.7 | 12.2 / 57 | 3.05 (2.5) | 8.8 | 189, 278 | 1.17 s | 0 |
+
+Payments with the CAS service. Shares are of one core, for the median leading node.
+
+| Phase | Time | Limit | Nodes done: half, 90%, last | User, kernel, waiting for a core; a flush runs | Mean waits of a write | Why the last were last |
+|---|---|---|---|---|---|---|
+| Healthy | p50 3.9, p99 14.7 (6.8 at the leader) | 3.6, 13.4: the floor | | 10%, 6%, 7%; 23% | Flush 0.5, peer 2.3 | Every other second had a p99 of 8, and the rest 13 to 21. The floor's p99 is as high, so the machines are the suspect. |
+| Detection | | 50 | 67, 78, 93 | Not measured | | Not traced |
+| Takeover | p99 of its first second 103 | About 60 | Fenced: 112, 123, 134 | 14%, 9%, 22%; 41% | Witness 7.5 | There is no tail. |
+| One copy | p50 8.3, p99 26 (20 at the leader) | p50 about 5.4: three round trips | | 15%, 10%, 25%; 45% | Flush 0.6, **witness 6.5** | 9.5 on the busiest machines. The seconds alternated between 14 to 18 and 27 to 32. |
+| Catch-up | 1,011 | Under 100 | 393, 428, 867 | 13%, 8%, 20%; 34% | Flush 0.6, peer 2.6 | Node 0 was last. |
+
+1. The healthy p50 is 1.08 times the floor's. No machine was silent, and the largest node had 215 MB.
+2. The wait for the witness is 6.5 ms where its two round trips take 3.6. The leaders' machines are 67% busy on one copy, and their nodes wait for a core for a quarter of the time. The relays use half a core each.
+3. On etcd that wait is 11 ms, and its leader uses 3.7 cores.
+
+### Transfers through a real partition and a power loss
+
+Transfers and holds at 164,000 calls/s kept the machines 61 to 80% busy, at 880 µs per call. The faults came 6 to 8 s later than the report assumed, so its phases and its pairing times are wrong. These figures are from its seconds and the nodes' logs.
+
+| Phase | p99 of each second | What happened |
+|---|---|---|
+| Healthy | 19 to 35 | 3 to 5% of the writes had one copy, because of bypasses. |
+| The partition spreads, for about 2 s | 91, 107, 470, 1,166 | The longest call took 2.4 s. |
+| Cut | 68 to 110, and 276 once | Both racks had leaders, after 10,377 CAS for 4,000 groups. Credits between them waited for the heal, up to 19 s. |
+| The 17 s after the heal | 336 and 366, then from 189 down to 40 | The groups paired within about 2 s. Then up to 18% of the writes bypassed a node. |
+| The leaders' rack has lost power | 258, then 31 to 89 | The other rack led every group 0.3 s later, and the longest call took 574 ms. |
+| The 13 s after its return | 111 to 962, then down to 49 | The groups paired within 1.2 s of the first rejoin, and the bypasses returned. 128 calls got `OVERLOADED`. |
+
+**The bypass is not limited to a small share under a general overload.** Nodes found themselves slow 359 times in 85 s, against once in the run with payments.
+
+For the next run: the check of 14 million calls took 4.5 minutes and 12 GB on one machine, while the whole cluster was paid for. Use a shorter history, or give the coordinator more cores.
