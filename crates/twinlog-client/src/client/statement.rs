@@ -107,7 +107,8 @@ fn create_line(previous_balance: i64, change: Change) -> Result<StatementLine, E
         i64::try_from(amount).map_err(|_| Error::not_applied(ErrorCode::BalanceOverflow, message()))
     };
     let (mut reference, mut counterparties, mut headers) = (idempotency_key, Vec::new(), record.headers);
-    if let Some(debit) = record.debit {
+    // A hold that a rejected credit has funded keeps the debit of that credit, which is not the cause of its end.
+    if let Some(debit) = record.debit.filter(|_| closed_hold.is_none() && expired_hold.is_none()) {
         reference = debit.reference;
         counterparties.extend(Some(debit.payer).filter(|payer| !payer.is_empty()));
     }
@@ -332,6 +333,16 @@ mod tests {
             Vec::from_iter(pages.iter().map(|page| (page.lines.len(), page.closing_balance))),
             [(2, 2), (2, 4), (1, 5)]
         );
+    }
+
+    #[test]
+    fn capture_has_its_own_reference_although_its_hold_has_a_debit() {
+        let mut change = Change { idempotency_key: "capture".into(), ..create_change(0, 25, 25) };
+        change.closed_hold = Some(Hold { id: "order".into(), amount: 30, ..Hold::default() });
+        let debit = crate::Debit { payer: "first payer".into(), reference: "first".into(), timestamp: 1 };
+        change.record.as_mut().unwrap().debit = Some(debit.into());
+        let line = create_line(0, change).unwrap();
+        assert_eq!((line.amount, line.reference, line.counterparties), (-5, "capture".into(), vec![]));
     }
 
     #[test]
