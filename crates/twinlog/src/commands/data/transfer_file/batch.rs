@@ -7,11 +7,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use prost::Message;
 use twinlog_client::{AppendRequest, Client, Condition, ErrorCode, GetRequest, Header, NewRecord, SealRequest};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
-use super::input::TransferFile;
+use super::input::{Account, Row, TransferFile};
 use super::sender::RowOptions;
 use crate::arguments::UsageError;
 
@@ -31,9 +30,23 @@ pub struct BatchRecord {
 }
 
 impl BatchRecord {
-    /// The checksum covers the requests, so neither the order of the rows nor the file's format changes it.
+    /// The checksum covers the fields of the requests, so neither the order of the rows nor the file's format changes it.
     pub fn new(batch_id: &str, file: &TransferFile, options: RowOptions) -> Self {
-        let hash_row = |row| xxh3_128(&options.create_request(file, row).encode_to_vec());
+        let hash_account = |account: &Account| xxh3_128_with_seed(&account.key, account.group.into());
+        let (account_hashes, mut bytes) = (Vec::from_iter(file.accounts.iter().map(hash_account)), Vec::new());
+        let hash_row = |row: &Row| {
+            let date = row.value_date.map_or([0; 3], |date| [date.year(), date.month().into(), date.day().into()]);
+            bytes.clear();
+            bytes.extend([row.payer, row.payee].iter().flat_map(|index| account_hashes[*index].to_le_bytes()));
+            bytes.extend(
+                [row.amount, options.get_minimum().cast_unsigned()].iter().flat_map(|number| number.to_le_bytes()),
+            );
+            bytes.extend(date.iter().flat_map(|number| number.to_le_bytes()));
+            bytes.extend([options.require_existing.into(), row.idempotency_key.len() as u8]);
+            bytes.extend_from_slice(&row.idempotency_key);
+            bytes.extend_from_slice(row.description.as_bytes());
+            xxh3_128(&bytes)
+        };
         let checksum = file.rows.iter().map(hash_row).fold(0, u128::wrapping_add);
         let total: u128 = file.rows.iter().map(|row| u128::from(row.amount)).sum();
         let value = format!("{} rows, total {total}, checksum {checksum:032x}", file.rows.len());

@@ -96,3 +96,17 @@ pub fn check_rows(file: &TransferFile, mut rules: Vec<AccountRules>, options: Ro
     file.rows.iter().for_each(|row| problems.check_line(row.line_number, check_row(row)));
     problems.require_none()
 }
+
+/// Returns for each row whether its payer needs the credits of earlier rows to cover it. In a repeat, the balances lack
+/// some debits twice, which only makes more rows wait.
+pub fn find_dependent_rows(file: &TransferFile, rules: &[AccountRules], options: RowOptions) -> Vec<bool> {
+    let get_available_amount = |rules: &AccountRules| {
+        rules.balance.map_or(0, |balance| balance - i128::from(rules.minimum.unwrap_or(options.get_minimum())))
+    };
+    let mut available_amounts = Vec::from_iter(rules.iter().map(get_available_amount));
+    let debit_row = |row: &Row| {
+        available_amounts[row.payer] -= i128::from(row.amount);
+        available_amounts[row.payer] < 0
+    };
+    file.rows.iter().map(debit_row).collect()
+}

@@ -6,8 +6,10 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::Encoding;
+use jiff::civil::Date;
+use twinlog_client::ClusterMetadata;
 use twinlog_client::limits::{MAX_HEADER_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_KEY_BYTES};
-use twinlog_client::{ClusterMetadata, Header};
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use super::fields::{check_name, parse_amount, parse_date};
 use super::problems::Problems;
@@ -16,6 +18,8 @@ use crate::commands::data::record_format::print_warning;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A title can precede the header.
 const MAX_HEADER_LINE_NUMBER: usize = 50;
+/// Leaves space for the names of both headers, and for the date.
+const MAX_DESCRIPTION_BYTES: usize = MAX_HEADER_BYTES - 96;
 const REQUIRED_COLUMN_COUNT: usize = 4;
 const COLUMNS: [&str; 8] = ["id", "from", "to", "amount", "from_group", "to_group", "value_date", "description"];
 
@@ -37,7 +41,6 @@ fn parse_encoding(label: &str) -> anyhow::Result<&'static Encoding> {
     Encoding::for_label_no_replacement(label.as_bytes()).context("expected a name such as utf-8 or windows-1252")
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Account {
     pub group: u32,
     pub key: Bytes,
@@ -51,7 +54,8 @@ pub struct Row {
     pub payer: usize,
     pub payee: usize,
     pub amount: u64,
-    pub headers: Box<[Header]>,
+    pub value_date: Option<Date>,
+    pub description: Box<str>,
 }
 
 /// The rows of a valid file.
@@ -115,8 +119,10 @@ struct RowParser<'a> {
     metadata: &'a ClusterMetadata,
     batch_id: &'a str,
     header: HeaderLine,
-    account_indexes: HashMap<Account, usize, foldhash::fast::RandomState>,
-    id_line_numbers: HashMap<Bytes, u64, foldhash::fast::RandomState>,
+    /// By a hash of the key and the group.
+    account_indexes: HashMap<u128, usize, foldhash::fast::RandomState>,
+    /// By a hash of 128 bits, so that a lookup reads no ID.
+    id_line_numbers: HashMap<u128, u64, foldhash::fast::RandomState>,
     file: TransferFile,
 }
 
@@ -141,27 +147,28 @@ impl RowParser<'_> {
         let describe_cell = |column: &'static str, cell| move || format!("{column} is {cell:?}");
         check_name(id, MAX_IDEMPOTENCY_KEY_BYTES - self.batch_id.len() - 1).with_context(describe_cell("id", id))?;
         let idempotency_key = Bytes::from([self.batch_id, ":", id].concat());
-        let first_line_number = *self.id_line_numbers.entry(idempotency_key.clone()).or_insert(line_number);
+        let first_line_number = *self.id_line_numbers.entry(xxh3_128(id.as_bytes())).or_insert(line_number);
         ensure!(first_line_number == line_number, "id is {id:?}, as in line {first_line_number}");
         let (payer, payee) =
             (self.add_account("from", payer, payer_group)?, self.add_account("to", payee, payee_group)?);
         ensure!(payer != payee, "from and to are the same account");
         let amount = parse_amount(amount, self.format.decimal_places).with_context(describe_cell("amount", amount))?;
-        let mut headers = Vec::new();
-        if !date.is_empty() {
-            let value =
-                parse_date(date, self.format.date_format.as_deref()).with_context(describe_cell("value_date", date))?;
-            headers.push(Header { key: "value_date".into(), value: value.to_string().into() });
-        }
-        if !description.is_empty() {
-            headers.push(Header { key: "description".into(), value: Bytes::copy_from_slice(description.as_bytes()) });
-        }
-        let header_bytes = Header::sum_bytes(&headers);
+        let value_date = (!date.is_empty()).then(|| parse_date(date, self.format.date_format.as_deref())).transpose();
+        let value_date = value_date.with_context(describe_cell("value_date", date))?;
+        let byte_count = description.len();
         ensure!(
-            header_bytes <= MAX_HEADER_BYTES,
-            "description makes {header_bytes} bytes of headers, and the limit is {MAX_HEADER_BYTES}"
+            byte_count <= MAX_DESCRIPTION_BYTES,
+            "description has {byte_count} bytes, and the limit is {MAX_DESCRIPTION_BYTES}"
         );
-        self.file.rows.push(Row { line_number, idempotency_key, payer, payee, amount, headers: headers.into() });
+        self.file.rows.push(Row {
+            line_number,
+            idempotency_key,
+            payer,
+            payee,
+            amount,
+            value_date,
+            description: description.into(),
+        });
         Ok(())
     }
 
@@ -173,9 +180,8 @@ impl RowParser<'_> {
         let group = (number.filter(|number| (*number as usize) < group_count))
             .with_context(|| format!("{column}_group is {group:?}, expected a number below {group_count}"))?;
         let accounts = &mut self.file.accounts;
-        let account = Account { group, key: Bytes::copy_from_slice(key.as_bytes()) };
-        Ok(*self.account_indexes.entry(account).or_insert_with_key(|account| {
-            accounts.push(account.clone());
+        Ok(*self.account_indexes.entry(xxh3_128_with_seed(key.as_bytes(), group.into())).or_insert_with(|| {
+            accounts.push(Account { group, key: Bytes::copy_from_slice(key.as_bytes()) });
             accounts.len() - 1
         }))
     }
@@ -238,8 +244,12 @@ mod tests {
         let TransferFile { accounts, rows } = parse_file(bytes, &format, "may", &metadata)?;
         let describe_row = |row: &Row| {
             let fields = [&row.idempotency_key, &accounts[row.payer].key, &accounts[row.payee].key];
-            let fields = fields.into_iter().chain(row.headers.iter().map(|header| &header.value));
-            format!("{} {}", Vec::from_iter(fields.map(|field| String::from_utf8_lossy(field))).join(" "), row.amount)
+            format!(
+                "{} {} {}",
+                fields.map(|field| String::from_utf8_lossy(field)).join(" "),
+                row.value_date.unwrap(),
+                row.amount
+            )
         };
         Ok(rows.iter().map(describe_row).collect())
     }

@@ -26,6 +26,10 @@ use crate::output::print_line;
 
 /// Leaves half of an idempotency key to the ID of a row.
 const MAX_BATCH_ID_BYTES: usize = 63;
+/// A client works on one thread at a time.
+const CLIENT_COUNT: usize = 4;
+/// Fewer rows take less time than the connections of a further client.
+const MIN_ROWS_PER_CLIENT: usize = 10_000;
 const COLUMNS: [&str; 6] = ["line", "id", "from", "to", "amount", "result"];
 
 /// Pay each row of a CSV file exactly once, and print its result
@@ -68,17 +72,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     open_input(&arguments.file)?
         .read_to_end(&mut bytes)
         .with_context(|| format!("cannot read {}", arguments.file.display()))?;
-    arguments.common.run_with_client(async |client| {
+    arguments.common.run_with_client_threads(CLIENT_COUNT, async |client| {
         let file = input::parse_file(&bytes, &arguments.format, &arguments.batch_id, &client.get_metadata());
         drop(bytes);
         let file = file.map_err(create_usage_error)?;
         let batch = BatchRecord::new(&arguments.batch_id, &file, arguments.options);
         // The rows of an earlier run have changed the balances.
         let mut has_started = batch.check_earlier_run(&client).await?;
-        if !has_started && let Err(error) = arguments.check_accounts(&client, &file).await {
+        let rules = read_readable_rules(&client, &file).await?;
+        let dependent_rows = match &rules {
+            Some(rules) => checks::find_dependent_rows(&file, rules, arguments.options),
+            None => vec![true; file.rows.len()],
+        };
+        if let Some(rules) = rules.filter(|_| !has_started)
+            && let Err(error) = checks::check_rows(&file, rules, arguments.options)
+        {
             // A concurrent run may have started meanwhile.
             has_started = batch.check_earlier_run(&client).await?;
-            ensure!(has_started, error);
+            ensure!(has_started, create_usage_error(error));
         }
         if arguments.dry_run {
             return arguments.print_plan(&batch, has_started);
@@ -87,8 +98,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             batch.start_batch(&client, arguments.min_copies).await?;
         }
         batch.wait_for_second_copy(&client).await?;
-        arguments.pay_rows(&client, &file).await
+        arguments.pay_rows(&client, &file, dependent_rows).await
     })
+}
+
+/// Returns `None` without the grant to read the accounts, which a payer need not have for its payees.
+async fn read_readable_rules(
+    client: &Client,
+    file: &TransferFile,
+) -> anyhow::Result<Option<Vec<checks::AccountRules>>> {
+    match checks::read_rules(client, &file.accounts).await {
+        Err(error) if error.code() == ErrorCode::PermissionDenied => {
+            print_warning(format_args!("the accounts are not checked beforehand: {}", error.message));
+            Ok(None)
+        }
+        result => result.map(Some).context("this run has paid no row: cannot read the accounts"),
+    }
 }
 
 fn create_usage_error(error: anyhow::Error) -> UsageError {
@@ -120,18 +145,6 @@ impl ResultCounts {
 }
 
 impl Arguments {
-    async fn check_accounts(&self, client: &Client, file: &TransferFile) -> anyhow::Result<()> {
-        match checks::read_rules(client, &file.accounts).await {
-            Ok(rules) => checks::check_rows(file, rules, self.options).map_err(create_usage_error)?,
-            // A payer need not have the grant to read its payees.
-            Err(error) if error.code() == ErrorCode::PermissionDenied => {
-                print_warning(format_args!("the accounts are not checked beforehand: {}", error.message));
-            }
-            Err(error) => return Err(error).context("this run has paid no row: cannot read the accounts"),
-        }
-        Ok(())
-    }
-
     fn print_plan(&self, batch: &BatchRecord, has_started: bool) -> anyhow::Result<()> {
         let rows = batch.describe_rows().to_string();
         if self.common.output.json {
@@ -140,7 +153,7 @@ impl Arguments {
         print_line(format_args!("{rows}: {}", if has_started { "an earlier run has started them" } else { "valid" }))
     }
 
-    async fn pay_rows(&self, client: &Client, file: &TransferFile) -> anyhow::Result<()> {
+    async fn pay_rows(&self, client: &Client, file: &TransferFile, dependent_rows: Vec<bool>) -> anyhow::Result<()> {
         let (mut table, mut counts) =
             (self.table.open_table(self.common.output.json, COLUMNS), ResultCounts::default());
         // Result lines on the same terminal would break the bar.
@@ -160,7 +173,12 @@ impl Arguments {
                 counts.count_result(result).into(),
             ])
         };
-        let sender = RowSender { client, file, options: self.options, min_copies: self.min_copies };
+        let mut clients = vec![client.clone()];
+        for _ in 1..CLIENT_COUNT.min(file.rows.len() / MIN_ROWS_PER_CLIENT) {
+            clients.push(self.common.cluster.connect_client(self.common.timeout).await?);
+        }
+        let sender =
+            RowSender { clients: &clients, file, dependent_rows, options: self.options, min_copies: self.min_copies };
         let result = sender.send_rows(report_result).await.and(table.finish_table());
         progress_bar.finish_and_clear();
         result.context("some rows may be paid; to continue, run the same command again")?;
