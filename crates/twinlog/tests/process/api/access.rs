@@ -440,3 +440,21 @@ async fn read_only_role_closes_the_day_within_its_grants_and_cannot_seal_the_fut
     assert_denied(team.client.read_statement(create_request("eur/secret")).await);
     assert_denied(stream_statement(team.stub.clone(), create_request("eur/secret")).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_of_transfers_needs_no_grant_to_read_its_payees() {
+    let cluster = SecureCluster::start().await;
+    let team = cluster.create_team("payroll", Role::Client).await;
+    for grant in ["transfer-out,debit --prefix eur/firm", "transfer-in --prefix eur/", "id --prefix firm/"] {
+        cluster.change_access(&format!("grant payroll {grant}"));
+    }
+    let command = format!("transfer-file - --batch-id firm/may --external {}", team.tls_flags);
+    let run_file = || cluster.shell.run_with_input(&command, b"id,from,to,amount\n1,eur/firm,eur/alice,5\n");
+    super::shell::assert_failure(&run_file(), "cannot read the key transfer-file/firm/may");
+    cluster.change_access("grant payroll read,write --prefix transfer-file/firm/");
+    let output = run_file();
+    assert!(
+        output.status.success() && convert_to_text(&output.stderr).contains("not checked beforehand"),
+        "{output:?}"
+    );
+}

@@ -147,7 +147,7 @@ async fn close_in_a_rack_cut_never_changes_and_matches_every_statement() {
     };
     let run_script = async {
         close_day().await;
-        for fault in ["cut --from rack-a --to rack-b", "kill --target node:1"] {
+        for fault in ["cut --from rack-a --to rack-b", "kill --target node:1", "wipe --target node:2"] {
             cluster.inject(fault).await;
             close_day().await;
             cluster.heal_faults().await.unwrap();
@@ -240,6 +240,47 @@ async fn trimmed_and_future_times_are_errors_that_name_their_cause() {
             "{error}"
         );
     }
+}
+
+/// A seal of the future leaves the logical times that a fast clock does.
+#[tokio::test]
+async fn payments_of_a_group_whose_logical_time_is_ahead_count_later_at_both_ends() {
+    let cluster = start_without_failover(2, 2, &[]).await;
+    let client = cluster.connect_client().await;
+    let pay_from_group = async |id: &'static str, group: u32, amount| {
+        let credit = Credit::new("a/shop", amount).with_group(1 - group);
+        let request = AppendRequest::new_transfer(Payer::new_external("a/bank"), [credit]).with_idempotency_key(id);
+        client.append(AppendRequest { group: Some(group), credit_wait_ms: 50_000, ..request }).await.unwrap();
+    };
+    client.seal(SealRequest { logical_time: mark_time().await + 3_600_000, ..Default::default() }).await.unwrap();
+    pay_from_group("in-transit", 1, 3).await;
+    pay_from_group("later", 0, 5).await;
+    let request = BalancesRequest { time: mark_time().await, prefixes: vec!["a/".into()], ..Default::default() };
+    let statement = StatementRequest { group: Some(0), key: "a/shop".into(), from_time: 0, to_time: request.time };
+    let expected_accounts = [
+        AccountBalance { group: 0, key: "a/shop".into(), in_transit: 3, ..Default::default() },
+        AccountBalance { group: 1, key: "a/bank".into(), balance: Some(-3), ..Default::default() },
+    ];
+    assert_eq!(client.read_balances(request).await.unwrap().accounts, expected_accounts);
+    assert_eq!(client.read_statement(statement).await.unwrap().lines, []);
+}
+
+#[tokio::test]
+async fn day_closes_on_full_disks() {
+    let cluster = start_without_failover(2, 1, &[]).await;
+    let client = cluster.connect_client().await;
+    client.declare_ledger("eur/").await.unwrap();
+    open_accounts(&client, ["eur/alice", "eur/bob"].map(str::to_owned), -100).await;
+    pay(&client, "first", "eur/alice", "eur/bob", 5).await;
+    let report_no_space = async |node_id| cluster.inject(&format!("disk_full --target node:{node_id}")).await;
+    join_all([0, 1].map(report_no_space)).await;
+    let is_full = async || {
+        let result = client.with_timeout(Duration::from_secs(1)).append(create_put("key", 1)).await;
+        result.is_err_and(|error| error.code() == ErrorCode::DiskFull)
+    };
+    wait_until("the refusal of appends", CONDITION_TIMEOUT, is_full).await.unwrap();
+    let close = read_close(&client, mark_time().await).await.unwrap();
+    assert_eq!(Vec::from_iter(close.accounts.iter().map(AccountBalance::balance)), [-5, 5]);
 }
 
 #[tokio::test]

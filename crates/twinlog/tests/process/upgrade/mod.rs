@@ -69,6 +69,9 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 async fn rolling_upgrade_with_a_step_back_fails_no_write_and_keeps_every_record() {
     let (mut cluster, ledger) = start_cluster(4, Previous, &[]).await;
     let producers = Producers::create(&ledger.client, "previous").await;
+    for command in ["balances --at 2020-01-01", "statement alice"] {
+        assert!(cluster.require_failure(command).await.contains("UPGRADE_NOT_FINALIZED"), "{command}");
+    }
     let load = ledger.start_load();
     wait_for_new_files(&cluster, &ledger).await;
     load.stop().await;
