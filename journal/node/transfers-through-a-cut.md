@@ -56,8 +56,22 @@ The host's speed varied more between two runs than most of these gain. Where no 
 | Huge pages follow the heap's growth | A survivor held 890 MB, of which 450 had them. | No measurable gain. [Earlier runs](huge-pages.md) are the reason to keep it. |
 | The outbox has a list of its sequences, and is searched only after a commit | Each step of a search missed the cache. | The list alone: from 4.0% to 2.7% with a backlog |
 | No pass over a group for a delivery that waits, or for a flush or a probe that commits nothing | A commit on one copy took four passes. | Not measured |
-| The calls of one client in an iteration share a batch, and so do all unary calls | At 1,300 calls/s per connection each came alone, so nothing was prefetched. | See below |
-| The Rust client batches an eighth of its calls in flight, for up to 4 ms | It sent a message per call however slow the node was, for 33 µs of its own and up to 40 of the node's `client` thread. | See below |
+| The calls of one client in an iteration share a batch, and so do all unary calls | At 1,300 calls/s per connection each came alone, so nothing was prefetched. | Not timed |
+| The Rust client batches an eighth of its calls in flight, for up to 4 ms | It sent a message per call however slow the node was, for 33 µs of its own and up to 40 of the node's `client` thread. | Not timed |
+
+Unary calls still have a task each. Their healthy and one-copy p99 already met the target, and the catch-up's comes from the survivors' shards.
+
+## The three clients
+
+One process sent 10,000 transfers/s to four nodes for 4 s (`scripts/measure-clients CLIENT 10000 4 --transfers` has eight). The machine was overloaded, so only the CPU times of these single runs mean anything.
+
+| Client | CPU per transfer (µs), with its load generator |
+|---|---|
+| Rust | 22 |
+| Python | 32, of which 18 in the interpreter's thread, which limits a process to about 55,000/s |
+| Java | 53, with the compiler and the collector of a VM that has run for about a minute |
+
+Neither gap is closed. Java's has no profile yet.
 
 ## Not kept
 
