@@ -106,7 +106,7 @@ Payments with the CAS service. Shares are of one core, for the median leading no
 | Detection | | 50 | 57, 73, 217 | Not measured | | The nodes of one such machine |
 | Takeover | p99 of its first second 83 | About 60 | Fenced: 89, 108, 324 | 11%, 7%, 11%; 29% | Witness 4.3 | The same |
 | One copy | p50 5.5, p99 13.8 (10.4 at the leader) | p50 about 3.3: three round trips | | 11%, 8%, 12%; 32% | Flush 0.4, **witness 4.2** | 5.5 on the busiest machines, whose nodes wait for a core for 45% of the time |
-| Catch-up | 1,607 | Under 100 | 180, 301, 1,607 | 8%, 5%, 4%; 15% | Flush 0.3, peer 1.5 | Not traced. Under 0.2% of the next second's writes had one copy. |
+| Catch-up | 1,607 | Under 100 | 180, 301, 1,607 | 8%, 5%, 4%; 15% | Flush 0.3, peer 1.5 | [A stall before the cut](../protocol/catch-up-pacing.md#the-last-groups-at-600-nodes) delayed their rejoin. Under 0.2% of the next second's writes had one copy. |
 
 What this shows:
 

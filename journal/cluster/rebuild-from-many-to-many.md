@@ -28,6 +28,9 @@ It includes the start, in which the disks' spare rates take about 1.5 s to rise,
 The p99 of a second was 5 to 7 ms on one copy before the rebuild, 14 to 26 ms in its first 9 s, and 6 to 11 afterwards, so the target of twice the healthy one is missed too. A second has only 500 writes. Whether the sources' disks or their
 tunnelled network caused that was not measured. A download has one chunk in flight, and more would be the next step for the last groups.
 
+The samples of that run point away from the sources' disks. Their mean flush rose from 0.4 to 0.9 ms, and slow commits of 16 to 35 ms had a last flush of at most 1.4. Each source spent half a core in the kernel.
+Two sources were done after 5 s, one after 9.5, and the one with four groups after 13.5. Its steady rate was about 144 MB/s, which would be 9.5 minutes for its 82 GB. Only a longer run can confirm that.
+
 ## The return of an evacuated rack
 
 A returned node keeps its outdated replicas, and a leader uses one as its learner if the placement names that node. But the planner chose the emptiest node, so nearly every group was copied in full: 80 TB, or 18 hours at 10 Gbit/s,

@@ -71,7 +71,7 @@ The first version passed 9 of 9 losses of the reproduction.
 With the third pacer, on a quiet machine, three shortened runs had a credit p99 of 260 to 286 ms in the catch-up. The last link returned after 60 ms, all debits were held after 140, and all groups were paired after 280 to 310.
 The last step writes 62 MB to the WALs of 20 followers on one disk, and the commits of that time had a p99 of 37 to 54 ms. A pacer that starts at 2 MB/s gave 226 and 249 ms, and would overload a narrow link.
 
-On 600 separate machines, the barrier passed after 0.95 s, 90% of the nodes were paired after 1.3 s, and the last after 4.7 s. Credits had a p99 of 1.1 s. The last nodes shared a starved machine.
+On 600 separate machines, the barrier passed after 0.95 s, 90% of the nodes were paired after 1.3 s, and the last after 4.7 s. Credits had a p99 of 1.1 s. [The last nodes](../protocol/catch-up-pacing.md#the-last-groups-at-600-nodes) waited for a rejoin delay.
 
 ## What failed
 
@@ -111,7 +111,7 @@ The search is a loop of 20 lines. `stateright` brings `serde_json`, whose `Parti
 ## Large backlogs
 
 A node with a busy group has 20 MB after 12 s, and held only 8 MiB of entries. Each further group then needed a snapshot of its whole memtable. A follower now reports its free space once that is below 1 GiB, and holds up to 1/16 of that
-and 1/32 of the memory budget for each sender. Held entries pass at four times the rate of others, since they cost no flush. They are applied 1,024 per iteration, the groups in turn. Before, the first append after the release applied
+and 1/32 of the memory budget for each sender. Held entries pass at eight times the rate of others, since they cost no flush. They are applied 1,024 per iteration, the groups in turn. Before, the first append after the release applied
 a group's whole backlog in one iteration. These changes were not timed separately.
 
 ## What remains

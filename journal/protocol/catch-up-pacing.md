@@ -102,7 +102,7 @@ A part of a tail waited for as long as it took at the initial rate, which was 2 
 ## Results on real processes
 
 On 600 separate machines, with faster hosts than before, 90% of the nodes were paired after 0.30 s, and the last after 1.6 s with the CAS service and after 0.57 s with etcd. At 1,950 nodes that took 1.6 s.
-Several machines stalled for over 100 ms during the catch-up. Their peers suspected them again, and a second failure delays the rejoin. That probably explains the last nodes, and was not changed.
+Several machines stalled for over 100 ms during the catch-up. That was a wrong guess at the last nodes: see [their logs](#the-last-groups-at-600-nodes).
 
 These are shortened runs of `node-shape` on a quiet machine, whose 40 nodes share one disk. On one copy, p99 was 6.0 to 6.5 ms.
 
@@ -125,6 +125,51 @@ The report now leaves the fault `bandwidth` out of its phases.
 `rack_cut_then_rack_loss.py` derives its link from its own load. On an overloaded machine that gave 0.45 to 0.8 Mbit/s for four senders, and no group paired within 60 s, in four runs with this pacer and two with the second.
 One send of 2 KiB then takes 25 ms, and the lowest rates fill the link, so the peers keep suspecting each other. With five times the script's threads, two runs paired after 9.2 and 9.4 s.
 
+## The last groups at 600 nodes
+
+The logs of that run name the late pairs. Each had a peer that had stalled for over 200 ms shortly *before* the cut. The cut then counted as a flap, and the rejoin waited for twice the healthy interval:
+1.2 s with payments, and the limit of 4 s with transfers. A failure of `max_rejoin_delay` now ends the history. Such failures cause no more fences than the longest delay allows, so a delay after one gains nothing.
+
+With transfers, the barrier passed at 0.93 s. One machine with the coordinator stalled from 0.05 to 0.5 s, and another from 0.53 to 0.87 s. X23 must wait for those, since a stalled node may have paid on one rack again.
+The logs do not show which node was last, so the coordinator now logs it. The simulator showed a second cause: the held entries of the busiest group went in rounds that follow flushes, at 27 MB/s, although they cost no flush.
+
+Time until all are paired, in ms. These are single runs of `twinlog-sim benchmark --transfers`.
+
+| Run | Before | After | The change |
+|---|---|---|---|
+| 40 nodes, `--earlier-pause-ms 500` | 4,130 | 212 | An outage ends the history of flaps. |
+| 40 nodes, `--catch-up-pause-ms 500` | 720 | 720 | None: the barrier follows the pause by 170. |
+| 40 nodes, 12,000/s with 15% on one key, 4 starved, iterations of 0.3 ms, a cut of 12 s, entries | 666 | 292 | Held entries count an eighth toward the rounds. |
+| The same with snapshots | Not run | 446 | None: the follower stages 20 MB at the rate that its disk's scheduler allows. |
+
+The rate needed 75 ms to grow from 128 KB/s. Until the first queue, the probes are now 1 ms apart. Each variant ran 12 seeds of the unit test, whose model with 4 ms of noise is restored.
+
+| Variant | Median time for 8 MB: quiet, busy, shared, starved (ms) | Mean of the longest queue: noisy, shared (ms) |
+|---|---|---|
+| Before | 128, 136, 144, 252 | 23, 27 |
+| Probes of 1 ms | 71, 93, 127, 255 | 26, 31 |
+| The same only below 1 ms of noise | 71, 94, 131, 245 | 23, 39 |
+| **Probes of 1 ms, and 3.5 steps for each feedback instead of 4** | 79, 103, 141, 287 | 25, 25 |
+
+Two of the twelve seeds of the last row exceed a limit of that test, and one of the first row has a queue of 46 ms. The test keeps its seed.
+None of this has run on real processes, so the credit p99 of `transfers-node-shape` is not known for it.
+
+## A link below 1 Mbit/s
+
+Heartbeats take half of a link of 60 KB/s between 8 nodes. A queue then causes suspicions, and each discards the held entries. These are eight seeds, half of them with snapshots, at 20 transfers/s.
+
+| Variant | Paired after (s) | Suspicions |
+|---|---|---|
+| Before | 12 to 29, and one never | 15 to 700 |
+| Sends of 16 ms, and a lowest rate of 4 KB/s | Three never | Up to 1,175 |
+| A snapshot once the discarded entries outweigh it, and no refunds for held streams (both dropped) | No gain | |
+| The second row, a decrease in proportion to a long queue, and a slow growth that counts probes | 13 to 29 | 14 to 261 |
+| Also smaller parts of a tail, and no move of a tail after a snapshot | 12 to 17 | 3 to 39 |
+
+The rate fell by half for four probes, each of which waited 300 ms. So the queue stood for over 4 s, and became the base delay.
+The last row fixed a bug of any link. The resynchronization after a snapshot counted as a failure of the peer, so after a barrier of over 1 s the whole backlog went to a holder in the other rack too.
+At 35 transfers/s, which nearly fill that link, two of the eight seeds still took over 60 s.
+
 ## Results in the simulator
 
 Single runs of `twinlog-sim benchmark`, of the first version.
@@ -144,7 +189,7 @@ and `solo` had 257. Whether the machine or the link's queue caused that is not k
 ## Many small groups
 
 A round of entries carries any number of groups in one frame and one flush. Snapshots stay one for each group, and are staged together as before. One snapshot for many groups was not built:
-an earlier prototype gained a quarter on eight saturated nodes by lifting all their limits, and a node of the user's size has 13 groups.
+an earlier prototype gained a quarter on eight saturated nodes by lifting all their limits, and a node of the user's size has 13 groups. The timelines above show no gain for it either. In one, the ordinary nodes had sent all their snapshots at 0.2 s, and the barrier waited for one large group.
 
 The queues of entries and of transfers are now one scheduler with one order. A backfill keeps its own state, because it has one part in flight and a backoff, and uses the same budget of the link.
 

@@ -55,6 +55,8 @@ const STEADY_DURATION: Duration = Duration::from_millis(145);
 const RESTART_DURATION: Duration = Duration::from_millis(245);
 /// A step lasts at least from one probe to the next, and the feedback takes at most this many. That bounds the overshoot.
 const MAX_STEPS_PER_FEEDBACK: f64 = 3.5;
+/// The rate grows only while the sends use this share of it. A sender whose base delay includes a queue sees no other limit.
+const MIN_USED_SHARE: f64 = 1.0 / 8.0;
 /// Added for each step, so that the shares of the senders converge.
 const INCREMENT_BYTES_PER_SECOND: f64 = 2e3;
 /// The increment is at most this share of the rate.
@@ -87,6 +89,8 @@ pub(super) struct RackLinkPacer {
     next_probe_at: MonotonicTime,
     /// Set if a send has used up the budget since the last increase. Otherwise a higher rate would be untested.
     is_rate_limiting: bool,
+    /// What was sent since then.
+    sent_bytes: usize,
     decreased_at: Option<MonotonicTime>,
     /// For how long the rate has grown since then.
     growth_duration: Duration,
@@ -106,6 +110,7 @@ impl Default for RackLinkPacer {
             last_echo_at: MonotonicTime(0),
             next_probe_at: MonotonicTime(0),
             is_rate_limiting: false,
+            sent_bytes: 0,
             decreased_at: None,
             growth_duration: Duration::ZERO,
             delayed_probes: None,
@@ -143,7 +148,7 @@ impl RackLinkPacer {
 
     pub fn record_send(&mut self, now: MonotonicTime, byte_count: usize) {
         self.budget.charge_bytes(now, byte_count);
-        self.last_send_at = now;
+        (self.last_send_at, self.sent_bytes) = (now, self.sent_bytes + byte_count);
         self.is_rate_limiting |= self.get_budget_time() > now;
     }
 
@@ -193,7 +198,10 @@ impl RackLinkPacer {
     /// Returns the new rate after `elapsed` without a queue, if it changes.
     fn compute_increase(&mut self, now: MonotonicTime, elapsed: Duration, feedback_duration: Duration) -> Option<f64> {
         self.delayed_probes = None;
-        if !std::mem::take(&mut self.is_rate_limiting) && self.get_budget_time() <= now {
+        // Each send uses up the budget, also if something else allows only a few.
+        let min_used_bytes = self.budget.get_rate() * elapsed.as_secs_f64() * MIN_USED_SHARE;
+        let is_used = std::mem::take(&mut self.sent_bytes) as f64 >= min_used_bytes;
+        if !(std::mem::take(&mut self.is_rate_limiting) && is_used) && self.get_budget_time() <= now {
             return None;
         }
         // At a low rate, the probes are further apart, and the slow growth must last for as many of them.
