@@ -31,6 +31,31 @@ An outcome has at least the logical time of its debit, and a settlement that of 
 | Timestamps as a lower bound of the logical time, which needs no read | Seals kept the logical time ahead. The cursor reached offset 767 while the peer had 5,258 records, and its disk filled. The leaders now read records, in a binary search. |
 | Leaving the 30 s delay of compaction after a catch-up | The leaders' disks stayed nearly full after the pairing, and one of three runs of the script had 5 of 160 appends refused. |
 
+## Small disks in random seeds
+
+12 of 1,500 seeds of `--slow-nodes` missed the bound for pairing. Six of them never paired.
+
+| Cause | Fix |
+|---|---|
+| A wiped group had no tail, because no holder had space. It answered with the time of its first record, which stopped all cursors, and its learner took no steps. | The learner's log counts like a peer's. While that is empty or behind a trim, the group passes the probe: no recovery could use it, and no cursor keeps a whole history. |
+| A due step waited for the pause after the last refused snapshot, up to 4 s. | Steps ignore that pause. Five seeds then took 10, 34, 71, 12 and 10 s instead of 25, 45, 95, 16 and 19. |
+
+An offer after each trim, which tells the follower of it sooner, gained nothing in those seeds. A peer that is only presumed lost still stops the cursors while its group has no tail, because it may return.
+
+Then 4 of 1,200 other seeds of `--slow-nodes` failed, and 2 of 2,000 with `--transfers`. Three of those six advance steadily and pair after 34 to 37 s. The time of a catch-up in steps grows with the backlog over the free space, which no fixed bound covers.
+In the others a full follower frees nothing: its WAL, a manifest with large outboxes, or a memtable that no checkpoint has space for.
+
+| Feature | The steps of a learner |
+|---|---|
+| A failover | There is no second replica. A restarted leader passes no probe until the learner has answered. |
+| One copy with a tail | With a tail in the other rack, the group passes as before. |
+| A move or rebuild | A move keeps its peer, whose log counts as before. |
+| A forced recovery and its repair | A recovery that keeps the learner finds the records after its log. Only random seeds check that. If the replaced disk returns after the loss of the survivor, the repair can be incomplete. |
+| Backup and restore | A backup's cursor starts no step for a learner. |
+| Retention, a full disk | They are the subject. |
+| Access lists, a wrong clock | Neither enters the decision. |
+| The rolling upgrade | No format changes. |
+
 ## Cost
 
 Format version 6: the answer to a probe has a time. While a group relies on a tail, each delivery from it takes one more record at the destination, and each credit to it one more at the source.

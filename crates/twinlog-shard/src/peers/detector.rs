@@ -196,11 +196,8 @@ impl FailureDetector {
     }
 
     pub fn record_frame(&mut self, now: MonotonicTime, config: &ShardConfig, report: LinkReport) {
-        // A disk that fills repeatedly delays the rejoin like any other failure, although it raises no suspicion.
-        match (self.report.is_disk_full, report.is_disk_full) {
-            (false, true) => self.history.record_failure(now, config),
-            (true, false) => self.history.record_recovery(now, config),
-            _ => {}
+        if self.report.is_disk_full && !report.is_disk_full && self.history.has_current_failure() {
+            self.history.record_recovery(now, config);
         }
         if let Some(ping_age) = std::mem::take(&mut self.ping_timer).get_ping_age(now) {
             // The delay began at an unknown time before the ping. One that has reached the shortest timeout counts fully.
@@ -242,6 +239,11 @@ impl FailureDetector {
     pub fn record_rack_cut(&mut self, now: MonotonicTime, config: &ShardConfig, own_health: OwnHealth) {
         let campaign_time = now + self.get_ping_timeouts(now, config, own_health).campaign_delay;
         self.ping_timeout.get_or_insert((campaign_time, FailureCause::RackCut));
+    }
+
+    /// A disk that fills repeatedly delays the rejoin like any other failure, although it raises no suspicion.
+    pub fn record_full_disk(&mut self, now: MonotonicTime, config: &ShardConfig) {
+        self.history.record_failure(now, config);
     }
 
     /// Records that the peer's port is closed. A peer that has never connected may still be starting.

@@ -30,6 +30,12 @@ pub(super) struct DiskState {
 }
 
 impl PeerTable {
+    pub fn record_full_disk(&mut self, now: MonotonicTime, config: &ShardConfig, node_id: NodeId) {
+        if let Some(peer) = self.nodes.get_mut(&node_id) {
+            peer.detector.record_full_disk(now, config);
+        }
+    }
+
     pub fn get_disk_stall(&self) -> Duration {
         self.disks.stall_duration
     }

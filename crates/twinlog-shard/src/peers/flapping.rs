@@ -54,6 +54,10 @@ impl FailureHistory {
         self.recovered_at = now;
     }
 
+    pub fn has_current_failure(&self) -> bool {
+        self.failed_at.is_some()
+    }
+
     pub fn get_time_since_recovery(&self, now: MonotonicTime) -> Duration {
         now.duration_since(self.recovered_at)
     }

@@ -163,6 +163,11 @@ impl Shard {
             // A disk that fills between two rounds of the maintenance would count as flapping, and delay each rejoin.
             if self.context.peers.is_node_full(node_id) {
                 self.maintenance.urgent_group_ids = self.groups.get_ids().iter().copied().collect();
+                // A disk that its own catch-up fills has ended no pair, so that is no flap.
+                let mut groups = self.groups.list_groups().filter(|group| !group.is_solo());
+                if groups.any(|group| group.replica.get_peer().is_some_and(|peer| peer.node_id == node_id)) {
+                    self.context.peers.record_full_disk(self.context.now.monotonic, &self.context.config, node_id);
+                }
             }
             if node_id == own_node_id {
                 self.report_to_peers();

@@ -172,15 +172,23 @@ fn follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_of
         stop_load(simulation)?;
         simulation.set_retention(RetentionPolicy { max_bytes: 4 << 10, ..RetentionPolicy::default() });
         // The next offer fails within 4 s, and the leader compacts 2 s after the resulting trim.
-        // The pairing can follow up to 4 s later, if the disk has filled twice and so counts as flapping.
-        simulation.run_until("the follower has the log and free space", SECOND * 7, |simulation| {
-            let get_end =
-                |node_id| simulation.get_replica(node_id, 0).map(|replica| replica.get_log().get_last_index());
-            Ok(get_end(NODE_B) == get_end(NODE_A) && !simulation.has_full_disk()?)
-        })?;
-        simulation.run_until("the group is paired", SECOND * 4, |simulation| {
+        simulation.run_until("the group is paired", SECOND * 7, |simulation| {
             Ok(simulation.get_cluster_status()?.is_fully_paired())
         })
+    });
+}
+
+#[test]
+fn holder_without_replicas_frees_the_wal_of_deleted_tails() {
+    const HOLDER: u32 = 2;
+    run_on_small_disks(1, &[None; 4], |simulation| {
+        let kill = simulation.start_fault(Fault::Kill { node_id: NODE_B });
+        simulation.run_for(SECOND * 3)?;
+        // That leaves 32 KiB for the WAL.
+        simulation.set_disk_capacity(HOLDER, Some(400 << 10));
+        simulation.run_for(SECOND * 3)?;
+        simulation.end_fault(kill);
+        Ok(())
     });
 }
 

@@ -234,8 +234,10 @@ impl Group {
             self.replicate_without_entries(context, follower, progress);
             return self.renew_fence_for_cursor(context, follower, progress.next_index);
         }
+        let mut is_step_due = false;
         if phase == Phase::Behind {
             let state = self.advance_step(context, follower, progress.next_index);
+            is_step_due = state == StepState::Sending;
             if state != StepState::Sending {
                 self.renew_fence_for_cursor(context, follower, progress.next_index);
             }
@@ -254,7 +256,9 @@ impl Group {
                 self.request_reconcile_at_tick(context)
             }
             Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(context, follower),
-            Phase::Behind if self.is_transfer_due(context, follower) => self.queue_catch_up(context, follower),
+            Phase::Behind if is_step_due || self.is_transfer_due(context, follower) => {
+                self.queue_catch_up(context, follower)
+            }
             Phase::Behind => self.request_reconcile_at_tick(context),
             Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
             Phase::Held | Phase::SnapshotHeld(_) => {}

@@ -63,6 +63,27 @@ fn small_replica_catches_up_beside_the_repair_cursor_under_continued_transfers()
 }
 
 #[test]
+fn wiped_small_replica_catches_up_although_no_holder_has_space_for_its_tail() -> TestResult {
+    for seed in 0..2 {
+        let mut simulation = start_cluster(create_config(seed))?;
+        simulation.run_for(5 * SECOND)?;
+        // The cursors start in the cut, and the tails in rack 0 outgrow both disks of rack 1.
+        simulation.start_fault(RACK_CUT);
+        simulation.start_fault(Fault::Wipe { node_id: NODE_B });
+        simulation.run_for(20 * SECOND)?;
+        simulation.set_disk_capacity(3, Some(CAPACITY_BYTES));
+        simulation.set_request_rate(30.0);
+        simulation.end_all_faults();
+        simulation.run_until("every group is paired", CATCH_UP_TIMEOUT, |simulation| {
+            simulation.run_for(SECOND / 4)?;
+            Ok(simulation.get_cluster_status()?.is_fully_paired())
+        })?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn repair_is_complete_after_the_loss_of_a_rack_between_two_steps() -> TestResult {
     let mut counts = [0; 2];
     for seed in 0..3 {
