@@ -39,11 +39,14 @@ An outcome has at least the logical time of its debit, and a settlement that of 
 |---|---|
 | A wiped group had no tail, because no holder had space. It answered with the time of its first record, which stopped all cursors, and its learner took no steps. | The learner's log counts like a peer's. While that is empty or behind a trim, the group passes the probe: no recovery could use it, and no cursor keeps a whole history. |
 | A due step waited for the pause after the last refused snapshot, up to 4 s. | Steps ignore that pause. Five seeds then took 10, 34, 71, 12 and 10 s instead of 25, 45, 95, 16 and 19. |
+| A follower that its own snapshot filled counted as flapping, and paired up to 4 s later. | A full disk counts as a failure only if it can end a pair. |
+| A full node kept WAL files of the largest size, also as a holder without replicas. | It keeps two of the smallest, if that ends the full state. |
 
 An offer after each trim, which tells the follower of it sooner, gained nothing in those seeds. A peer that is only presumed lost still stops the cursors while its group has no tail, because it may return.
 
 Then 4 of 1,200 other seeds of `--slow-nodes` failed, and 2 of 2,000 with `--transfers`. Three of those six advance steadily and pair after 34 to 37 s. The time of a catch-up in steps grows with the backlog over the free space, which no fixed bound covers.
-In the others a full follower frees nothing: its WAL, a manifest with large outboxes, or a memtable that no checkpoint has space for.
+In the others a full follower frees nothing. One had a large WAL, and passes since the last row. The other two have a manifest of 131 KB, and a WAL of 221 KB without a reserve file, and are not diagnosed further.
+These seeds ran before the last two rows. `retention_frees_two_disks_that_filled_in_turn` passed 96 of 96.
 
 | Feature | The steps of a learner |
 |---|---|

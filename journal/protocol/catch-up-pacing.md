@@ -165,10 +165,13 @@ Heartbeats take half of a link of 60 KB/s between 8 nodes. A queue then causes s
 | A snapshot once the discarded entries outweigh it, and no refunds for held streams (both dropped) | No gain | |
 | The second row, a decrease in proportion to a long queue, and a slow growth that counts probes | 13 to 29 | 14 to 261 |
 | Also smaller parts of a tail, and no move of a tail after a snapshot | 12 to 17 | 3 to 39 |
+| That row after an unrelated commit had shifted the seeds | 11 to 27 | 5 to 159 |
+| Also no growth of a rate of which less than an eighth is used | 10 to 17 | 4 to 21 |
 
 The rate fell by half for four probes, each of which waited 300 ms. So the queue stood for over 4 s, and became the base delay.
-The last row fixed a bug of any link. The resynchronization after a snapshot counted as a failure of the peer, so after a barrier of over 1 s the whole backlog went to a holder in the other rack too.
-At 35 transfers/s, which nearly fill that link, two of the eight seeds still took over 60 s.
+A sender that started behind it grew to 9 MB/s while it drained.
+The fifth row fixed a bug of any link. The resynchronization after a snapshot counted as a failure of the peer, so after a barrier of over 1 s the whole backlog went to a holder in the other rack too.
+At 35 transfers/s, which nearly fill that link, two of the eight seeds of that row still took over 60 s.
 
 ## Results in the simulator
 

@@ -9,15 +9,15 @@ Times are in ms. The [runs on separate machines](../cluster/full-size-0.7.md#the
 | 600 nodes, CAS service | p50 on one copy over healthy | 7.0 | 2.15 | 1.8 | [The relays' spacing](../witness/parallel-relay-reads.md). Its new default suggests 1.9, and has not run there. |
 | | The same for p99 at the leader | 3.8 | 2.2 | 1.8 | The same. The clients' p99 is 8.7 healthy and 13.8 on one copy. |
 | | p99 of the worst second | 445 | 83 | 150 | Met |
-| | All paired after | 2,900 | 1,600, with transfers 4,700 | 1,000 | The rejoin delay of a machine that stalls during the catch-up, and the start of the barrier |
+| | All paired after | 2,900 | 1,600, with transfers 4,700 | 1,000 | [Both causes](../protocol/catch-up-pacing.md#the-last-groups-at-600-nodes) are removed in the simulator. The barrier still waits for a machine that stalls. |
 | 600 nodes, etcd | p50 on one copy over healthy | 13 | 3.5 | 2.5 | [Relays now ask all members at once](../witness/all-member-reads.md), which saves 0.5 to 2 ms with the store alone. etcd's garbage collector limits the p99. |
 | | Worst second, failed calls | 2,067, 73 | 190, 0 | 400, 0 | Met |
 | 1,950 nodes | p50 on one copy over healthy, failed calls | 55, 8.4% | 1.85, 0 | 2.5, 0 | Met, at 20,000/s |
 | `node-shape` | Stall of the cut | About 135 | 71 to 74 | 80, with p99 under 10 | Not repeated with [the last pacing](../protocol/catch-up-pacing.md) |
 | | A leading node hangs | | 129 to 139, on a busy machine | 150 | [The simulator now has 119 to 129](../protocol/hung-leader.md), and up to 157 on shared hosts. No real run has that change. |
 | | The leaders' rack hangs | | 146 to 169, on a busy machine | 150 | The first commit takes 34. |
-| `transfers-node-shape` | Credit p99 in the catch-up | 753 | 260 to 286 | 200 | [The barrier](../ledger/credits-after-their-debits.md) |
-| `limited-link` | Failovers, use of the link, p99 over healthy | | 0, 83%, 3.4 to 3.8 | 0, 70%, 2 | Probably the shared disk |
+| `transfers-node-shape` | Credit p99 in the catch-up | 753 | 260 to 286 | 200 | [The barrier](../ledger/credits-after-their-debits.md). The faster growth of the rate suggests 50 less, and is not measured. |
+| `limited-link` | Failovers, use of the link, p99 over healthy | | 0, 83%, 3.4 to 3.8 | 0, 70%, 2 | Probably the shared disk. A run with `--dir` on a tmpfs of a quiet machine would tell. |
 
 Not run at full size: the floor, a real partition, a rack's power loss, leaders in both racks with payments, and higher rates at 1,950 nodes. One transfer for many small groups is not built.
 
@@ -26,7 +26,7 @@ Not run at full size: the floor, a real partition, a rack's power loss, leaders 
 | Measure | Now | Target | What stands in the way |
 |---|---|---|---|
 | [A slow machine leaves the commit path](../protocol/bypass-epochs.md): p99 of each second from the third on | Slow disks: 4 to 7, and 24 once. Starved CPUs and stalling links: 3 to 8. Healthy: 4 to 7. | Twice the healthy p99 | Met in one run each of 21d3e5c7 on a quiet machine, but not on a busy one. No run had real packet loss. Credits still wait for the slow replica. |
-| Rebuild of 267 GB, from 5.6 GB on 28 machines | 11 minutes, p99 14 to 26 against 6 | 10 minutes, twice | Four sources |
+| Rebuild of 267 GB, from 5.6 GB on 28 machines | 11 minutes, p99 14 to 26 against 6 | 10 minutes, twice | [The source with four groups](../cluster/rebuild-from-many-to-many.md), whose steady rate suggests 9.5. It needs a longer run. |
 | [1,000 subscribers; many producers](../node/background-turns.md) | p99 8 to 9; 7 | No delay | |
 | Holds with one deadline | p99 36 to 88 | No delay | Batches of 200 timers. The last charge has no clean run. |
 | [1,000 clients](../clients/many-clients.md) | No collapse with a core per node | | With half a core, calls time out instead of getting `OVERLOADED`. |
@@ -80,11 +80,10 @@ The changes to unary calls and to the Rust client are not built, and the README'
 
 | Bug | Evidence |
 |---|---|
-| A group with a small or full disk pairs after the simulator's bound, in about 60 s. | `--ledgers` 1158, 1929 and 3765; `--transfers` 1961, 20322, 21138, 21301 and 21342, each on its own commit. `retention_frees_two_disks_that_filled_in_turn` failed 13 of 96 seeds. |
-| Failures that did not repeat, and have no diagnosis | Transfer seed 160, `tail_with_the_whole_log_on_a_wiped_node_outlasts_the_survivor`, `new_node_relieves_a_full_node`, and a `Pending` credit in `channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired` |
+| [A small disk](../ledger/advancing-repair-cursor.md#small-disks-in-random-seeds) catches up in steps that take longer than the simulator's bound, or stays full of its manifest or memtable. | 4 of 1,200 seeds of `--slow-nodes` (3236, 3501, 3987, 4172), and `--transfers` 20322 in 2,000. Seeds shift with each commit. |
+| Failures that did not repeat, and have no diagnosis | Transfer seed 160, `new_node_relieves_a_full_node`, and a `Pending` credit in `channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired` |
 | A repair stayed incomplete after both replicas were wiped. | One of 6,000 seeds of `--slow-nodes` |
-| A catch-up never ends below 1 Mbit/s. | `rack_cut_then_rack_loss.py paired` |
-| A holder without replicas stays full of the WAL of deleted tails. | Seed 700380 of 4c4c4bad, with the primary on node 1 |
+| A catch-up below 1 Mbit/s takes over a minute if the load and the heartbeats nearly fill the link. | [The simulator](../protocol/catch-up-pacing.md#a-link-below-1-mbits). `rack_cut_then_rack_loss.py paired` was not repeated. |
 | A reverted leader can keep another entry at a committed position. | [From reading](../bugs/rollback/deposed-survivor-keeps-reverted-entry.md) |
 | A backup withdrew 300 ms of restorable times after a forced recovery. | `--backup`, seed 9300125, which no longer repeats |
 | Whole machines were silent for up to a second at full size, without stolen CPU time. | The cause may be the host, or the node's huge pages. |
