@@ -41,6 +41,21 @@ Pauses below the timeout cause no more failovers. Longer ones cause 4% more in a
 The follower first held that query until its ping was decided. That gave the same stalls, but the client then did not repeat the query, and at 40 calls/s the simulated preferred rack no longer took over a cut.
 A repeated query is its evidence of a writer, because the simulator does not answer `PingClients`.
 
+On an earlier commit, this change made `flapping_link_costs_at_most_five_register_calls_per_group` fail, and one seed of the benchmark paired after 208 against its bound of 200. Both passed on the next commit of main.
+Ten seeds for each of six flap durations have the same counts with and without the change, up to 400 against that limit of 400 when they run 8 s beyond the flaps. So that test has little margin.
+
+## A cut that spreads for two seconds
+
+A real partition of 600 nodes under transfers ended with leaders in both racks, a stall of 2.4 s, and a p99 of 12 s for credits throughout the cut. The nodes' logs show that its gradual start caused that:
+
+| Second | Rack-b | Rack-a, which had the leaders |
+|---|---|---|
+| 18.5 | 80 nodes have lost all their peers. They win the claim, and fence about 670 groups. | No node sees a cut, so each treats its silent peers as single failures, and ignores the claim. They fence about 420 groups. |
+| 20.6 to 21.0 | The other 220 nodes win too, and take the remaining groups. | All see the cut, and lose. Their solo groups cannot change the rack. |
+
+Only 14 of rack-a's 1,164 fences name a bypass. This is not fixed. A node that finds a single peer in the other rack silent could read the claim before it fences, and the claim could go to the rack
+that already has solo leaders. But two stages with different winners need a rule that the first stage alone, the loss of some machines, does not pay for.
+
 ## The leaders' rack
 
 Nothing was changed. It stalls for 106 to 111 on the simulated dedicated machines, and for 223 to 230 in the second cluster, whose store has a tenth of the capacity. The last real runs had 146 to 169.

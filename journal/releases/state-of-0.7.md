@@ -80,6 +80,7 @@ The changes to unary calls and to the Rust client are not built, and the README'
 
 | Bug | Evidence |
 |---|---|
+| A cut that spreads for seconds leaves leaders in both racks, and their credits wait for the heal. | [A real partition of 600 nodes](../protocol/hung-leader.md#a-cut-that-spreads-for-two-seconds) |
 | [A small disk](../ledger/advancing-repair-cursor.md#small-disks-in-random-seeds) catches up in steps that take longer than the simulator's bound, or stays full of its manifest or memtable. | 4 of 1,200 seeds of `--slow-nodes` (3236, 3501, 3987, 4172), and `--transfers` 20322 in 2,000. Seeds shift with each commit. |
 | Failures that did not repeat, and have no diagnosis | Transfer seed 160, `new_node_relieves_a_full_node`, and a `Pending` credit in `channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired` |
 | A repair stayed incomplete after both replicas were wiped. | One of 6,000 seeds of `--slow-nodes` |

@@ -81,6 +81,18 @@ The CAS service, in series 1:
 
 On one busy machine, two relays before the CAS service raised the p50 from 2 or 3 to 6 or 8 at 12,000 writes/s, and from 8 or 9 to 11 or 13 at 75,000. So `local up` starts relays only for etcd.
 
+### Full size (7a3de9ef)
+
+600 nodes at 150,000 payments/s with eight relays, one run each, on slower hosts than those of the last series. **Both targets are still missed.**
+
+| Store | Healthy | One copy | p50 over healthy: before, now (target) | Mean wait for the witness |
+|---|---|---|---|---|
+| CAS service | 3.87 / 14.7 | 8.26 / 26 | 2.15, 2.13 (1.8) | 6.5 |
+| etcd with `GOGC=800` | 4.0 / 12.7 | 12.2 / 57 | 3.5, 3.05 (2.5) | 11.0 |
+
+A write waits 2.3 for its peer, so two round trips are about 4. Leading nodes waited for a core for a quarter of the time, and the busiest etcd member used 3.7 cores, as in series 2.
+The next step for etcd is to take the keys off its leader, with a watch, or with the turns of 0497f016 if they gain on such hosts.
+
 ## Checks
 
 | Check | What it covers |
@@ -90,6 +102,8 @@ On one busy machine, two relays before the CAS service raised the p50 from 2 or 
 | `twinlog-model`, `relays::route` | The real `RollbackGuard` and `RelayCheck` with a clock: promise 4, the window of R17, and a relay that answers wrongly |
 | `stores::all_member_reads` | What the read assumes of a real etcd, with a restricted user and a paused member |
 | `upgrade::relays` | Writes on one copy with a relay, nodes and CAS processes of 0.6.0, in each mix of the upgrade and of the step back |
+
+`upgrade::relays` passed 16 of 20 runs. The other four ran together while a benchmark of higher priority starved the machine, so that the CAS processes lost each other and writes timed out.
 
 The model of the route found one fault. A node that had learnt of its latest record through a relay accepted an earlier one from it, and then logged an outdated reading and tested the store for a rollback.
 `RelayCheck` now counts relayed readings too. The simulator's relays still make ordinary reads.
