@@ -102,6 +102,7 @@ One file for each design decision, with the options that were tried and their fi
 - [Consumers and named cursors](ledger/consumers.md)
 - [Restoring a backup](ledger/restore.md)
 - [A backup and a restore in parts](ledger/divided-backup.md)
+- [Statements from the archive](ledger/archive.md)
 - [History and reads from a time](ledger/statements.md)
 - [Carrying credits between nodes](ledger/credit-delivery.md)
 - [Credits that share the flushes and packets of calls](ledger/shared-flushes.md)

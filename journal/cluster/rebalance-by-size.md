@@ -16,9 +16,18 @@ The numbers stay even, because a failover and the leaders' assignment depend on 
 
 An exchange starts both moves or neither, and must reduce the difference by a tenth of the average. So the sum of the squares falls, and the plans end.
 
-The reports have no write rate for a group. Under retention by age, its size follows that rate. A group that has only just become busy is not recognized.
+## Load
+
+Size follows the rate only after a whole retention period. So the command first measures each group's records per second, from the end offsets in the reports.
+
+| Question | Options | Choice |
+|---|---|---|
+| The source | A rate in each report needs state in the shard, and changes between plans, so that they need not end. | The command measures once, for `--load-window`, and takes the lower of two halves. It works with nodes of 0.6.0. |
+| Two measures | Their sum lets a node's low load excuse a full disk. Two independent passes undo each other. | An exchange must shorten the Euclidean distance of its nodes, in units of a tenth of each average, and at least 1,000 records/s and 32 MiB. |
+
+Reads are not counted, and the leaders are still assigned by number. `rebalance_separates_two_busy_groups_of_equal_size` runs on real processes.
 
 ## Where features meet
 
 An exchange is two ordinary moves of paired groups, which the operator's command starts, within the same limits of space and machines. So failovers, tails, recoveries, backups, retention,
-full disks, access lists, clocks and the upgrade meet it as they meet any move. Only the planner's unit tests cover the choice.
+full disks, access lists, clocks and the upgrade meet it as they meet any move. A group without a leader during the measurement counts as idle.

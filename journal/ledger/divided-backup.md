@@ -47,16 +47,39 @@ One run each on a quiet machine with 32 cores and one disk for all nodes and the
 | | 4,300 MB | 4 | 29.5 s | 36 MB/s | 993 MiB | 84 |
 
 Each restored trial balance equalled the source's. **The restore misses 200 MB/s here.** Its nodes wrote 35 GB to the one disk, which is 0.9 and 1.2 GB/s, and four processes gained only a third.
-So the disk is the probable limit, and the rate of a process on separate machines is unknown, as is the scaling to 16 processes. A backup of 0.6.0 with files of 128 MB took 1,527 MiB to restore.
+The guess that the disk was the limit was wrong, as the next section shows. A backup of 0.6.0 with files of 128 MB took 1,527 MiB to restore.
 One partition alone reads, encodes and writes in turn, and gave 45 MB/s on a busy machine.
+
+## A queue for each group
+
+On a file system in memory the restore was as slow, and its process was mostly idle. A file of a first backup has only a few groups, a group has one request in flight, and each file was finished before the next.
+Now the reads run up to 640 MB ahead of the slowest group. On a quiet machine, 1,992 MB to 8 nodes, with the check:
+
+| Loader | Nodes' files | Seconds | MB/s |
+|---|---|---|---|
+| By file | In memory | 16.7, 15.6, 15.6 | 128 |
+| By group | In memory | 6.3, 6.2, 6.3 | 316 |
+| By group | On one disk | 9.0 | 221 |
+
+Two nodes take only 107 MB/s, of 4,651 MB. A backup with one partition does 62 to 69 MB/s, because it reads, encodes and writes in turn.
+
+`scripts/measure-restore-scaling` ran once with 00d4648b, on 16 virtual machines of 8 cores and 96 nodes of 2, whose network goes through tunnels. Each part had 550 MB, so a run lasted only about 6 s, with its planning.
+
+| Processes | Backup, MB/s each | Restore, MB/s each | The restore's slowest and median process |
+|---|---|---|---|
+| 1 | 99 | 76 | 7.1 s |
+| 4 | 84 | 88 | 6.3 and 6.2 s |
+| 16 | 89 | 60 | 9.1 and 7.1 s |
+
+**There both miss 200 MB/s, and the restore's 79% misses 80%.** The last process also opens the groups and waits for the nodes. A process used 1.1 to 2.6 cores and under 1.1 GB. What it waited for was not measured.
 
 ## What was left out
 
 - The nodes still write 8 to 11 bytes for each restored one: two copies, each with a mirrored WAL, segments and key runs. At 80 TB in four hours that is about 100 MB/s per node, which is no limit.
   Loading by segments would need the tool to act as a peer.
 - A resumed part skips its check, but reads the files of its unfinished groups again. That takes less than the first load, but can be over an hour at full size.
-- `prune` still checks every file of the first kept snapshot, because that is its promise, and sends one request per file. A bulk deletion's reply would need its own check against a proxy's page.
-- The hourly listing keeps one byte per file instead of its name, but still lists all files.
+- `prune` checks the first kept snapshot except for the log files that its previous one needed too: all snapshots in between need those, so their damage costs nothing further. It sends one request per file. A bulk deletion's reply would need its own check against a proxy's page.
+- The hourly listing starts at the files that the snapshot of a day ago needs, and searches read only footers. The gains of these three changes were not measured, and the first two have no test of their own.
 
 ## Where features meet
 

@@ -178,20 +178,29 @@ async fn forced_recovery_removes_its_lost_records() {
     log.assert_days(111..200, [111, 130, 131]).await;
 }
 
+async fn check_interrupted_series(generation: u64, first_lost_index: Option<u64>) {
+    let mut log = TestLog::create().await;
+    log.add_days(0..10).await;
+    // It copies one day again, before a trim up to the backup's earlier cursor overtakes it.
+    log.start_series(4, generation);
+    log.first_lost_index = first_lost_index;
+    log.add_days(2..3).await;
+    log.start_series(20, generation);
+    log.add_days(10..12).await;
+    assert_eq!(log.compact_before(20, false).await.unwrap().gaps, []);
+    log.assert_days(0..20, 0..12).await;
+}
+
 #[tokio::test]
 async fn interrupted_series_removes_no_record_that_the_cluster_has_kept() {
-    for (generation, first_lost_index) in [(1, None), (7, Some(21))] {
-        let mut log = TestLog::create().await;
-        log.add_days(0..10).await;
-        // It copies one day again, before a trim up to the backup's earlier cursor overtakes it.
-        log.start_series(4, generation);
-        log.first_lost_index = first_lost_index;
-        log.add_days(2..3).await;
-        log.start_series(20, generation);
-        log.add_days(10..12).await;
-        assert_eq!(log.compact_before(20, false).await.unwrap().gaps, []);
-        log.assert_days(0..20, 0..12).await;
-    }
+    check_interrupted_series(1, None).await;
+    check_interrupted_series(7, Some(21)).await;
+}
+
+#[tokio::test]
+#[ignore = "expected failure: a series that starts before its leader has logged the recovery names no lost index"]
+async fn interrupted_series_without_a_lost_index_leaves_no_gap() {
+    check_interrupted_series(7, None).await;
 }
 
 #[tokio::test]
