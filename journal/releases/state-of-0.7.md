@@ -64,10 +64,11 @@ The changes to unary calls and to the Rust client are not built, and the README'
 | Part | State |
 |---|---|
 | [Scans](../storage/scan-index.md) | They no longer grow with the history. The index costs 12% of the saturated rate on large groups, against a budget of 3%. |
-| [Divided backup and restore](../ledger/divided-backup.md) | 197 and 109 MB/s per process, against 200. Scaling on separate disks is not measured. |
-| [Placement](../cluster/rebalance-by-size.md) | By size, not yet by load |
+| [Divided backup and restore](../ledger/divided-backup.md) | One process restores 221 MB/s to 8 nodes on one disk. On separate virtual machines, 16 processes back up 89 and restore 60 MB/s each, against 200, at 89% and 79% of linear. No restore under kills was compared at 5 GB per node. |
+| [The archive](../ledger/archive.md) | A statement reads under 0.01%. [One gap after a forced recovery](../bugs/backup/archive-drops-records-of-interrupted-series.md) is open. |
+| [Placement](../cluster/rebalance-by-size.md) | By size and by write rate |
 | Ledgers, account rules, a payment's identity, card holds | Built in all interfaces. They add 7% to a transfer's instructions, against a budget of 5%. An entry is parsed about ten times. |
-| Not started | The statement from the archive, the day's close, the file of transfers, the health port and the panels |
+| Not started | The day's close, the file of transfers, the health port and the panels |
 
 ## Next steps
 
