@@ -120,6 +120,8 @@ One file for each design decision, with the options that were tried and their fi
 - [Ledgers and the rules of accounts](ledger/account-rules.md)
 - [The identity of a payment](ledger/payment-identity.md)
 - [Holds for cards](ledger/card-holds.md)
+- [The day's close](ledger/days-close.md)
+- [A file of transfers](ledger/transfer-files.md)
 - [Credits wait for both racks](ledger/credits-wait-for-both-racks.md)
 - [Credits cross the rack link after their debits](ledger/credits-after-their-debits.md)
 - [A rebuild stops nothing](ledger/rebuild-stops-nothing.md)
