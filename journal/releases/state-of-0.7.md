@@ -68,7 +68,8 @@ The changes to unary calls and to the Rust client are not built, and the README'
 | [The archive](../ledger/archive.md) | A statement reads under 0.01%. [One gap after a forced recovery](../bugs/backup/archive-drops-records-of-interrupted-series.md) is open. |
 | [Placement](../cluster/rebalance-by-size.md) | By size and by write rate |
 | Ledgers, account rules, a payment's identity, card holds | Built in all interfaces. They add 7% to a transfer's instructions, against a budget of 5%. An entry is parsed about ten times. |
-| Not started | The day's close, the file of transfers, the health port and the panels |
+| [The day's close](../ledger/days-close.md) | Built in all interfaces. One reader undoes 280,000 transfers/s, so at full load a close takes about half as long as it is late. |
+| [A file of transfers](../ledger/transfer-files.md) | Built. Its first version paid 49,000 to 63,000 rows/s, against 100,000. Run `scripts/measure-ledger` on a quiet machine for the current one. |
 
 ## Next steps
 
