@@ -4,6 +4,7 @@
 //! their tasks stay on the shard's thread until that is busy (journal/node/front-end.md, journal/node/shared-thread.md).
 
 use std::{
+    cell::Cell,
     future::poll_fn,
     io,
     sync::{
@@ -34,6 +35,18 @@ const BUSY_EXCESS: Duration = Duration::from_millis(20);
 /// Bounds how long a process stays busy after its load has ended.
 const MAX_EXCESS: Duration = Duration::from_millis(100);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A task stays on a client thread for this long after [`leave_shard_thread`].
+const LONG_STEP_INTERVAL: Duration = Duration::from_secs(1);
+
+thread_local! {
+    static HAS_LONG_STEP: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Moves the current task of a [`ClientSpawner`] to a client thread at its next wake-up, because that will take milliseconds.
+pub(crate) fn leave_shard_thread() {
+    HAS_LONG_STEP.set(true);
+}
 
 /// A load is too high only if it exceeds both limits. The event loop fills any spare time with smaller batches, so its
 /// utilization alone does not show that calls wait.
@@ -101,7 +114,7 @@ struct Placement {
 impl ClientSpawner {
     /// Runs `task`. Whenever it wakes on the wrong thread, it moves to the right one.
     pub fn spawn_task(&self, task: impl Future + Send + 'static) {
-        self.0.clone().place_task(task.map(drop).boxed());
+        self.0.clone().place_task(task.map(drop).boxed(), None);
     }
 
     /// Like [`Self::spawn_task`], until the returned handle is dropped.
@@ -117,23 +130,31 @@ impl Placement {
         self.client_runtime.as_ref().filter(|_| is_busy).unwrap_or(&self.shard_runtime)
     }
 
-    fn place_task(self: Arc<Self>, mut task: BoxFuture<'static, ()>) {
-        let was_busy = self.check_load(Instant::now());
+    fn place_task(self: Arc<Self>, mut task: BoxFuture<'static, ()>, mut long_step_at: Option<Instant>) {
+        let was_busy = self.needs_client_thread(long_step_at);
         self.get_runtime(was_busy).clone().spawn(async move {
             let must_move = poll_fn(|context| {
                 let is_stopped = self.is_stopped.read().unwrap_or_else(PoisonError::into_inner);
                 if *is_stopped {
                     return Poll::Ready(false);
                 }
-                if self.check_load(Instant::now()) != was_busy {
+                if self.needs_client_thread(long_step_at) != was_busy {
                     return Poll::Ready(true);
                 }
-                task.poll_unpin(context).map(|()| false)
+                HAS_LONG_STEP.set(false);
+                let result = task.poll_unpin(context).map(|()| false);
+                long_step_at = HAS_LONG_STEP.get().then(Instant::now).or(long_step_at);
+                result
             });
             if must_move.await {
-                self.place_task(task);
+                self.place_task(task, long_step_at);
             }
         });
+    }
+
+    fn needs_client_thread(&self, long_step_at: Option<Instant>) -> bool {
+        let now = Instant::now();
+        self.check_load(now) || long_step_at.is_some_and(|time| now < time + LONG_STEP_INTERVAL)
     }
 
     /// Returns whether the tasks belong on their own threads.

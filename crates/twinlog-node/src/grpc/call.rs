@@ -8,8 +8,11 @@ use std::time::{Duration, Instant};
 use futures::future::Either;
 use twinlog_net::Role;
 use twinlog_proto::{
-    limits::MAX_WRITER_BYTES,
-    v1::{Call, ClusterMetadata, Error, ErrorCode, call::Request, call_reply::Result as CallResult},
+    limits::{DEFAULT_READ_RECORDS, MAX_WRITER_BYTES},
+    v1::{
+        Call, ClusterMetadata, Error, ErrorCode, ReadRequest, ScanRequest, call::Request,
+        call_reply::Result as CallResult,
+    },
 };
 
 use super::{
@@ -23,6 +26,7 @@ use super::{
 use crate::{
     access::{ReplyFilter, authorize_call, describe_call},
     budget::Priority,
+    client_threads::leave_shard_thread,
     metrics::CallKind,
 };
 
@@ -79,6 +83,12 @@ pub(super) fn submit_call(
     };
     let (route, reply_filter, memory_bytes) =
         admit_request().inspect_err(|error| caller.get_backend().metrics.record_error(kind, error))?;
+    // Building and encoding a page of 16,384 records takes 7 ms.
+    if let Request::Read(ReadRequest { max_records, .. }) | Request::Scan(ScanRequest { max_records, .. }) = request
+        && max_records as usize > DEFAULT_READ_RECORDS
+    {
+        leave_shard_thread();
+    }
     if origin == Origin::Client {
         caller.record_client_call(arrival_time, matches!(request, Request::Append(_)));
     }

@@ -60,6 +60,11 @@ impl CallScheduler {
         turn.await.expect("only a cancelled waiter is dropped");
     }
 
+    /// Like [`Self::wait_for_turn`], for one call that never counts as late.
+    pub async fn wait_in_order(&self) {
+        self.wait_for_turn(1, Instant::now() + Duration::from_secs(3600)).await
+    }
+
     /// Starts a round whenever the previous one is full, its calls have run, and `wait_for_shard` has completed.
     pub async fn run_rounds<F: Future>(&self, wait_for_shard: impl Fn() -> F) {
         loop {

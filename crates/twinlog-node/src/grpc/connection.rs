@@ -52,12 +52,12 @@ struct ConnectionDriver {
 pub(super) async fn serve_connection(
     backend: Arc<LogBackend>,
     other_services: OtherServices,
-    scheduler: Arc<CallScheduler>,
+    [scheduler, read_scheduler]: [Arc<CallScheduler>; 2],
     socket: Connection,
 ) {
     let client = Arc::new(ClientConnection::new(backend.clone(), socket.get_info().clone()));
     let invalid_certificate = socket.wait_for_invalid_certificate();
-    let (socket, read_limit) = LimitedSocket::new(socket);
+    let (socket, read_limit) = LimitedSocket::new(socket, read_scheduler);
     let handshake = timeout(HANDSHAKE_TIMEOUT, create_http2_server().handshake(socket));
     let Some(Ok(Ok(mut connection))) =
         Box::pin(backend.shard.get_draining_token().run_until_cancelled(handshake)).await

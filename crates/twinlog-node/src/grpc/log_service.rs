@@ -73,8 +73,8 @@ pub(super) fn accept_log_request(
     let spawn_task = match head.uri.path().strip_prefix(LOG_PATH_PREFIX).unwrap_or_default() {
         "Append" => spawn_unary::<api::AppendRequest, api::AppendReply>,
         "Get" => spawn_unary::<api::GetRequest, api::GetReply>,
-        "Read" => spawn_unary::<api::ReadRequest, api::ReadReply>,
-        "Scan" => spawn_unary::<api::ScanRequest, api::ScanReply>,
+        "Read" => spawn_page::<api::ReadRequest, api::ReadReply>,
+        "Scan" => spawn_page::<api::ScanRequest, api::ScanReply>,
         "History" => spawn_unary::<api::HistoryRequest, api::HistoryReply>,
         "ListCredits" => spawn_unary::<api::ListCreditsRequest, api::ListCreditsReply>,
         "Reconcile" => spawn_unary::<api::ReconcileRequest, api::ReconcileReply>,
@@ -120,6 +120,15 @@ where
     R: Message + TryFrom<call_reply::Result, Error = Error> + 'static,
 {
     tokio::spawn(serve_unary::<T, R>(stream, timeout_ms, arrival_time));
+}
+
+/// Like [`spawn_unary`], for a call whose task can [leave the shard's thread](crate::client_threads::leave_shard_thread).
+fn spawn_page<T, R>(stream: CallStream, timeout_ms: u32, arrival_time: Instant)
+where
+    T: HasSchema + Into<call::Request> + 'static,
+    R: Message + TryFrom<call_reply::Result, Error = Error> + 'static,
+{
+    stream.caller.get_backend().spawner.clone().spawn_task(serve_unary::<T, R>(stream, timeout_ms, arrival_time));
 }
 
 async fn serve_unary<T, R>(mut stream: CallStream, timeout_ms: u32, arrival_time: Instant) -> Result<(), StreamClosed>

@@ -112,14 +112,18 @@ async fn serve_connections(
     mut listener: impl Stream<Item = std::io::Result<Connection>> + Unpin,
 ) {
     let (connections, closing) = (TaskTracker::new(), CancellationToken::new());
-    let scheduler = Arc::<CallScheduler>::default();
+    let schedulers = <[Arc<CallScheduler>; 2]>::default();
     let _rounds = backend.spawner.spawn_owned_task({
-        let (scheduler, backend) = (scheduler.clone(), backend.clone());
-        async move { scheduler.run_rounds(|| backend.shard.get_queue().wait_for_capacity()).await }
+        let ([scheduler, read_scheduler], backend) = (schedulers.clone(), backend.clone());
+        async move {
+            // A busy shard must not keep a socket unread, or it could refuse no call and answer no ping.
+            let call_rounds = scheduler.run_rounds(|| backend.shard.get_queue().wait_for_capacity());
+            tokio::join!(call_rounds, read_scheduler.run_rounds(|| std::future::ready(())))
+        }
     });
     let _close_on_drop = closing.drop_guard_ref();
     while let Some(Some(Ok(socket))) = backend.shard.get_draining_token().run_until_cancelled(listener.next()).await {
-        let connection = serve_connection(backend.clone(), other_services.clone(), scheduler.clone(), socket);
+        let connection = serve_connection(backend.clone(), other_services.clone(), schedulers.clone(), socket);
         backend
             .spawner
             .spawn_task(connections.track_future(closing.child_token().run_until_cancelled_owned(connection)));

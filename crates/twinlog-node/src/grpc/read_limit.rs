@@ -1,17 +1,24 @@
 //! Suspends the reads of a socket that `h2` owns, while its writes continue.
+//!
+//! Tokio runs its tasks in the order of their wake-ups. With 1,000 readable sockets, each step of a call would wait for all of
+//! them, and so would the shard and its peer links. So the sockets take turns, and a call waits only once (journal/clients/many-clients.md).
 
 use std::{
     io::{self, IoSlice},
+    mem,
     pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
+use futures::{FutureExt, future::BoxFuture};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use twinlog_net::Connection;
+
+use super::call_scheduler::CallScheduler;
 
 /// The number of bytes after which a [`LimitedSocket`] starts no further read.
 #[derive(Clone)]
@@ -54,13 +61,25 @@ impl ReadLimit {
 pub(super) struct LimitedSocket {
     socket: Connection,
     limit: ReadLimit,
+    /// Its rounds count the sockets that are read to their end.
+    read_scheduler: Arc<CallScheduler>,
+    /// The wait for the next turn. It starts at the end of the last one, so it delays no call while the node keeps up.
+    next_turn: Option<BoxFuture<'static, ()>>,
+    has_used_turn: bool,
 }
 
 impl LimitedSocket {
     /// The limit starts at `usize::MAX`.
-    pub fn new(socket: Connection) -> (Self, ReadLimit) {
+    pub fn new(socket: Connection, read_scheduler: Arc<CallScheduler>) -> (Self, ReadLimit) {
         let limit = ReadLimit::default();
-        (Self { socket, limit: limit.clone() }, limit)
+        (Self { socket, limit: limit.clone(), read_scheduler, next_turn: None, has_used_turn: false }, limit)
+    }
+
+    fn end_turn(&mut self) {
+        if mem::take(&mut self.has_used_turn) && self.next_turn.is_none() && !self.read_scheduler.try_start_call() {
+            let scheduler = self.read_scheduler.clone();
+            self.next_turn = Some(async move { scheduler.wait_in_order().await }.boxed());
+        }
     }
 }
 
@@ -74,8 +93,17 @@ impl AsyncRead for LimitedSocket {
         if remaining_bytes == 0 {
             return Poll::Pending;
         }
+        // A limited read has had a turn as a unary call, and its caller takes `Pending` for the end of the backlog.
+        if let Some(next_turn) = self.next_turn.as_mut().filter(|_| remaining_bytes > usize::MAX / 2) {
+            ready!(next_turn.poll_unpin(context));
+            self.next_turn = None;
+        }
         let result = Pin::new(&mut self.socket).poll_read(context, buffer);
         self.limit.record_read(buffer.filled().len() - filled_bytes);
+        self.has_used_turn |= result.is_ready();
+        if result.is_pending() {
+            self.end_turn();
+        }
         result
     }
 }
