@@ -37,14 +37,26 @@ The four nodes shared two cores, and the load had twelve others, on a busy machi
 | **All** | 124,336, 30,032, 116,166 |
 
 With four cores, the old build collapsed in two of three runs, and the new one in none of two. Half a core per node is too little for 30,000 payments/s from separate connections, at about 75 µs each.
-Calls then still time out instead of getting `OVERLOADED`, because a node counts a wait only from the read of the socket.
+
+## Sockets take turns
+
+On a quiet machine with 4 s of warm-up, half a core per node still collapsed. Tokio runs tasks in the order of their wake-ups, so each step of a call, the shard and the peer links probably waited for 1,000 connections.
+A socket now needs a turn for each read to its end, of which a round has 32. It asks for the next at the end of the last, so a node that keeps up delays nothing. The three witness processes shared the two cores too.
+
+| Successes of 179,716 payments in 6 s | Alternating runs |
+|---|---|
+| Without turns | 58, 40 |
+| **With turns** | 104,812, 121,233 |
+
+**Most other calls still time out, and few get `OVERLOADED`,** because a node counts a wait only from the read of the socket. The next step is to count the wait for the turn. That was not built:
+it is only an upper bound on a call's age, and a refusal costs most of what a payment costs here.
 
 ## A hung node and the other groups
 
 Four nodes were paused in turn for 2 s, under transfers of which half had one payee. No call failed, because their groups fail over.
 What remained is the client's memory: calls to a group without a successor, and transfers that wait for a credit there, could fill `max_pending_bytes`. That takes about 20,000 such calls/s.
 Above half of it, transfers now do not wait, and a group that has been silent for a fifth of the timeout gets no new call while others answer. On virtual time, the pending calls stay at 151 of 300 instead of 501.
-An `async` call could wait instead of failing, but a later call to its group could then overtake it.
+`hung_leader_of_a_hot_payee_fails_no_call_of_another_group` checks this on real nodes, without a successor. An `async` call could wait instead of failing, but a later call to its group could then overtake it.
 
 ## Where features meet
 

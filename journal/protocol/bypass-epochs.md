@@ -145,6 +145,16 @@ Not built: a group whose two replicas are both slow stays paired. A slow holder 
 - The links are cut for 20 ms of each 40. No run had real loss of packets. Credits had a p99 of 60 ms beside the slow disk, which is its pace.
 - One run of `starved-machines` at a load of 70 to 115 had 26 episodes, 5 timeouts and a p99 of 100 to 600 ms. Whether the bypasses made that overload worse is unknown.
 
+**A quiet machine,** one run each, after credits ceased to wait. The healthy p99 was 4 to 5 ms.
+
+| Fault | First two seconds | From the third on | Credit p99 in the fault, healthy |
+|---|---|---|---|
+| `slow-machines`: +30 ms, and later +12 ms on another disk | 51, 7; 26, 7 | 5 to 8 | 12, 11 |
+| `starved-machines`: CPUs | 18, 11 | 6 to 8 | 17, 13, with the links |
+| `starved-machines`: links | 92, 19 | 10 to 14 for six seconds, then 5 to 6. It was 10 to 12 just before the fault. | |
+
+The 24 ms of an earlier run were probably the first second of the second fault too. [The runs on separate machines](../cluster/full-size-0.7.md) have real losses.
+
 **Simulated time**, with the real shard: `twinlog-sim benchmark --nodes 60 --groups 400 --rate 15000 --clients 7 --hardware dedicated --skip-checks --healthy-ms 20000 --starved-nodes N`.
 A starved node has no CPU for a third of the time, in intervals of up to 20 ms. Each figure is one seed, in ms.
 
@@ -180,7 +190,8 @@ The simulation ran 1,500 and 2,500 seeds of `--slow-nodes` on earlier commits, a
 
 - Nearly all are small disks that [catch up in steps](../bugs/testing/seeds-that-miss-a-time-bound.md) and miss the time bound. Four of nine such seeds also fail without the bypass. Whether tails make that more frequent was not measured.
 - One damaged survivor asked its former holders one after another, with a growing delay, and missed the bound. A bypass leaves more former holders.
-- One repair was incomplete after both replicas of a group were wiped, and the checker found no cause for that. It was not analyzed further.
+- One repair was incomplete after both replicas of a group were wiped, and the checker found no cause for that. It was not analyzed further, and did not repeat in 360 seeds that wipe two of A, B and H.
+- Six of those seeds lost A and H between B's flush of the first entry and the fence. B then waits for H's tail (B5), and needs a forced recovery, which the simulator's operator did not know.
 - The check of X23 took the tail of a deposed leader for a part of the history, and is corrected.
 
 The model:

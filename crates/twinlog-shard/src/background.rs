@@ -12,6 +12,9 @@ use twinlog_consensus::{GroupId, MonotonicTime};
 const TIME_SHARE_DIVISOR: u32 = 2;
 /// No turn starts after this much work in one iteration. It is the share of the slack of the node's timer.
 const MAX_BURST: Duration = Duration::from_micros(500);
+/// Tasks that have waited through a long iteration get a quarter of it, up to a quarter of this. With [`MAX_BURST`] alone, a
+/// saturated node would starve its subscribers.
+const MAX_CREDITED_WAIT: Duration = Duration::from_millis(40);
 
 /// Work that can wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,12 +25,17 @@ pub(crate) enum BackgroundTask {
     HoldExpiry(GroupId),
     /// The replies to the consumers of the node.
     Feeds,
+    /// The requests for the status, the metrics and the health of the node, except the oldest.
+    StatusRequests,
 }
 
 #[derive(Default)]
 pub(crate) struct BackgroundBudget {
     /// The time at which the past work is paid for.
     paid_at: MonotonicTime,
+    /// The time of the last [`Self::resume_next_task`], and the time from which its turns are paid.
+    resumed_at: MonotonicTime,
+    credit_start: MonotonicTime,
     waiting_tasks: VecDeque<BackgroundTask>,
     /// The elements of `waiting_tasks`.
     waiting_set: BTreeSet<BackgroundTask>,
@@ -48,11 +56,17 @@ impl BackgroundBudget {
 
     /// Charges a step that has taken about `cpu_time`, also on other threads and nodes.
     pub fn record_work(&mut self, now: MonotonicTime, cpu_time: Duration) {
-        self.paid_at = self.paid_at.max(now) + cpu_time * TIME_SHARE_DIVISOR;
+        let start_time = if now == self.resumed_at { self.credit_start } else { now };
+        self.paid_at = self.paid_at.max(start_time) + cpu_time * TIME_SHARE_DIVISOR;
     }
 
     /// Returns the task that has waited longest, if the budget allows a turn. Its next request succeeds.
     pub fn resume_next_task(&mut self, now: MonotonicTime) -> Option<BackgroundTask> {
+        if now > self.resumed_at {
+            let wait = now.duration_since(self.resumed_at).min(MAX_CREDITED_WAIT);
+            let credit = if self.waiting_tasks.is_empty() { Duration::ZERO } else { wait / 2 };
+            (self.resumed_at, self.credit_start) = (now, MonotonicTime(now.0 - credit.as_nanos() as u64));
+        }
         self.resumed_task = if self.has_balance(now) { self.waiting_tasks.pop_front() } else { None };
         self.resumed_task.inspect(|task| _ = self.waiting_set.remove(task))
     }
@@ -104,6 +118,26 @@ mod tests {
         for task in tasks {
             let turn_count = iterations.iter().flatten().filter(|other_task| **other_task == task).count();
             assert!((995..1005).contains(&turn_count), "{task:?} has had {turn_count} turns");
+        }
+    }
+
+    #[test]
+    fn waiting_task_gets_a_bounded_quarter_of_a_long_iteration() {
+        for (iteration_ms, expected_count) in [(20, 28), (1000, 53)] {
+            let (mut budget, task) = (BackgroundBudget::default(), BackgroundTask::Feeds);
+            let mut count_turns = |now| {
+                budget.resume_next_task(now);
+                let mut turn_count = 0;
+                while budget.request_turn(now, task) {
+                    budget.record_work(now, STEP_TIME);
+                    turn_count += 1;
+                    budget.resume_next_task(now);
+                }
+                turn_count
+            };
+            let turn_counts =
+                [1, 2].map(|index| count_turns(MonotonicTime(0) + Duration::from_millis(iteration_ms * index)));
+            assert_eq!(turn_counts, [3, expected_count]);
         }
     }
 

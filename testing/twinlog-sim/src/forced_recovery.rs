@@ -14,7 +14,8 @@ pub(crate) enum RecoveryCause {
     InterruptedRecovery,
     /// The register names one replica alone, and a fault destroyed that replica's storage.
     LostSurvivor,
-    /// The survivor has restarted, and a fault destroyed its tail, or its peer after the release of the tail.
+    /// The survivor has restarted, and a fault destroyed its tail, or its peer after the release of the tail. Or a
+    /// bypass has lost its leader and its holder.
     LostTail,
     /// A fault destroyed one replica's storage, and the other was destroyed or rebooted before it had fenced.
     LostPair,
@@ -107,6 +108,9 @@ impl Simulation {
             ReplicationSet::Alone(survivor) => {
                 self.is_replica_destroyed(survivor, group).then_some(RecoveryCause::LostSurvivor)
             }
+            ReplicationSet::Both(pair) if self.has_lost_unfenced_bypass(group, pair.get_members()) => {
+                Some(RecoveryCause::LostTail)
+            }
             ReplicationSet::Both(pair) => {
                 let is_verified = |member: &ReplicaId| {
                     self.find_member(*member, group).map(get_verification) == Some(Verification::Verified)
@@ -125,6 +129,13 @@ impl Simulation {
                 (has_destroyed_member && !members.iter().any(is_verified)).then_some(RecoveryCause::LostPair)
             }
         }
+    }
+
+    /// Returns whether the disks of the leader and the holder of a bypass were replaced before its fence. The peer cannot tell
+    /// that from a restored store (B5).
+    fn has_lost_unfenced_bypass(&self, group: u32, members: [ReplicaId; 2]) -> bool {
+        let mut holders = self.list_replicas(group).filter_map(|(_, replica)| replica.get_awaited_holder());
+        holders.any(|holder| !self.has_storage(holder)) && members.into_iter().any(|member| !self.has_storage(member))
     }
 
     /// Returns whether a candidate waits for a tail that a node can still send. `cluster recover` waits for that too.

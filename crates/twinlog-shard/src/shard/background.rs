@@ -5,8 +5,8 @@ use crate::background::BackgroundTask;
 
 impl Shard {
     pub(super) fn resume_background_tasks(&mut self) {
-        let context = &mut self.context;
-        while let Some(task) = context.background.resume_next_task(context.now.monotonic) {
+        while let Some(task) = self.context.background.resume_next_task(self.context.now.monotonic) {
+            let context = &mut self.context;
             match task {
                 BackgroundTask::LongPolls(group_id) => {
                     self.groups.get_mut(group_id).into_iter().for_each(|group| group.serve_due_long_polls(context));
@@ -15,6 +15,7 @@ impl Shard {
                     self.groups.get_mut(group_id).into_iter().for_each(|group| group.resume_hold_expiry(context));
                 }
                 BackgroundTask::Feeds => self.feeds.answer_polls(context, &self.groups),
+                BackgroundTask::StatusRequests => self.advance_later_status_requests(),
             }
         }
     }

@@ -1,16 +1,22 @@
 //! Collects the status of a node over several loop iterations. Visiting 1,000 replicas at once would delay every write
 //! by milliseconds, and operators poll most often while a cluster recovers.
 
+use std::time::Duration;
+
 use twinlog_consensus::GroupId;
 use twinlog_proto::v1 as api;
 use twinlog_storage::LayoutTotals;
 
 use super::Shard;
+use crate::background::BackgroundTask;
 use crate::interface::{AdminReply, Output};
 
 const MIN_GROUPS_PER_ITERATION: usize = 32;
 /// Bounds the latency of a request on an overloaded node, whose iterations are long.
 const MAX_ITERATIONS_PER_REQUEST: usize = 32;
+/// The CPU times for one group and for the rest of a reply, each with its encoding as metrics.
+const GROUP_VISIT_TIME: Duration = Duration::from_micros(1);
+const REPLY_TIME: Duration = Duration::from_micros(250);
 
 /// A request for which some groups have not been visited.
 pub(crate) struct StatusRequest {
@@ -36,24 +42,45 @@ impl Shard {
         });
     }
 
-    /// Visits the next groups of each request, and answers those that are complete.
+    /// Gives the oldest request a step in each iteration, so that the controller's view does not wait for other background work.
     pub(crate) fn advance_status_requests(&mut self) {
-        for mut pending in std::mem::take(&mut self.status_requests) {
-            if self.visit_next_groups(&mut pending) {
-                let mut status = self.get_node_status(pending.replicas, &pending.layout_totals);
-                status.transfers = Some(pending.transfers);
-                let reply = Ok(AdminReply::NodeStatus(Box::new(status)));
-                self.context.outputs.push(Output::AdminReply { request_id: pending.request_id, reply });
-            } else {
-                self.status_requests.push(pending);
-            }
+        if !self.status_requests.is_empty() {
+            self.advance_status_request(0);
+            self.advance_later_status_requests();
         }
+    }
+
+    pub(super) fn advance_later_status_requests(&mut self) {
+        while self.status_requests.len() > 1
+            && self.context.background.request_turn(self.context.now.monotonic, BackgroundTask::StatusRequests)
+        {
+            let cpu_time = self.advance_status_request(1);
+            self.context.background.record_work(self.context.now.monotonic, cpu_time);
+        }
+    }
+
+    /// Visits the next groups of a request, and answers it if it is complete. Returns the estimated CPU time.
+    fn advance_status_request(&mut self, index: usize) -> Duration {
+        let mut pending = self.status_requests.remove(index);
+        let visit_time = GROUP_VISIT_TIME * self.get_status_batch_size().min(self.groups.get_ids().len()) as u32;
+        if !self.visit_next_groups(&mut pending) {
+            self.status_requests.insert(index, pending);
+            return visit_time;
+        }
+        let mut status = self.get_node_status(pending.replicas, &pending.layout_totals);
+        status.transfers = Some(pending.transfers);
+        let reply = Ok(AdminReply::NodeStatus(Box::new(status)));
+        self.context.outputs.push(Output::AdminReply { request_id: pending.request_id, reply });
+        visit_time + REPLY_TIME
+    }
+
+    fn get_status_batch_size(&self) -> usize {
+        self.groups.get_ids().len().div_ceil(MAX_ITERATIONS_PER_REQUEST).max(MIN_GROUPS_PER_ITERATION)
     }
 
     /// Returns true once every group is visited.
     fn visit_next_groups(&self, pending: &mut StatusRequest) -> bool {
-        let all_ids = self.groups.get_ids();
-        let batch_size = all_ids.len().div_ceil(MAX_ITERATIONS_PER_REQUEST).max(MIN_GROUPS_PER_ITERATION);
+        let (all_ids, batch_size) = (self.groups.get_ids(), self.get_status_batch_size());
         let mut remaining_ids = all_ids.range(pending.next_group_id..);
         let (selected_ids, previous_count) = (&pending.request.groups, pending.replicas.len());
         for group in remaining_ids.by_ref().take(batch_size).filter_map(|id| self.groups.get(*id)) {

@@ -66,7 +66,7 @@ fn holds_of_many_groups_with_one_deadline_expire_in_turns() {
     };
     assert_eq!(count_closed_holds(&pair), 0);
     let (max_growth, expired_count) = measure_work(&mut pair, 3000, count_closed_holds);
-    // Several turns of about 200 timers share a flush.
+    // Several turns of 32 timers share a flush.
     assert!(
         max_growth <= 800 && expired_count == HOLD_COUNT,
         "{max_growth} of {expired_count} holds in one millisecond"

@@ -266,6 +266,34 @@ fn partner_keeps_a_credit_that_only_the_leader_and_the_holder_had() -> TestResul
     Ok(())
 }
 
+/// Wipes two of the leader, the peer and the holder of group 0 under transfers and trims. Returns the counts of the recovery.
+fn wipe_two_nodes_of_a_bypass(seed: u64) -> Result<Statistics, Violation> {
+    let fault = [SLOW_LINKS, SLOW_DISK][(seed / 3 % 2) as usize];
+    let mut simulation = start_placed_cluster(create_config(seed))?;
+    simulation.start_fault(fault);
+    simulation.run_until("A bypasses B", 3 * SECOND, |simulation| Ok(find_bypass_holder(simulation).is_some()))?;
+    let node_ids = [NODE_A, find_bypass_holder(&simulation).unwrap(), NODE_B];
+    simulation.run_for(Duration::from_millis(seed * 137 % 2000))?;
+    for index in [seed % 3, (seed + 1) % 3] {
+        let node_id = node_ids[index as usize];
+        simulation.inject_fault(Fault::PowerLoss { node_id }, SECOND);
+        simulation.inject_fault(Fault::Wipe { node_id }, SECOND);
+    }
+    simulation.run_for(3 * SECOND)?;
+    simulation.finish()?;
+    Ok(simulation.take_statistics())
+}
+
+#[test]
+fn money_is_conserved_after_the_loss_of_any_two_disks_of_a_bypass() {
+    // In the last seed, a group of the same nodes has not fenced yet.
+    for seed in [0, 1, 2, 45] {
+        let statistics =
+            wipe_two_nodes_of_a_bypass(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        assert!(statistics.get_count("forced_recoveries") > 0 || seed == 1, "seed {seed} has lost the leader");
+    }
+}
+
 #[test]
 fn slow_peer_takes_over_within_a_second() -> TestResult {
     let node_id = NODE_A;

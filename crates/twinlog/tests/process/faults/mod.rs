@@ -6,6 +6,7 @@
 mod bypass;
 mod disks;
 mod forwarding_grid;
+mod hung_payee;
 mod lost_rack;
 mod namespaces;
 mod network;

@@ -12,6 +12,10 @@ use crate::group::admission::WriteClass;
 
 /// An entry is admitted before its size is known, so it must be small beside the space that a full disk has left.
 const MAX_TIMER_COUNT_ON_FULL_DISK: u64 = 16;
+/// Of each queue. A payment waits for a whole batch on each replica.
+const MAX_TIMER_COUNT: u64 = 32;
+/// Several batches share a flush. This also bounds the entries of a leader that cannot commit.
+const MAX_UNCOMMITTED_BATCH_COUNT: u64 = 8;
 /// The CPU time of one timer, from its lookup to its commit, on both replicas.
 const TIMER_TIME: Duration = Duration::from_micros(16);
 
@@ -22,29 +26,37 @@ pub(in crate::group::ledger) struct WriteOffScan {
 }
 
 impl LedgerLeader {
-    /// Handles one batch of due timers. The commit of its entry starts the next.
+    /// Handles batches of due timers, until one must wait for its turn, its lookup or a commit.
+    #[inline]
     pub(in crate::group::ledger) fn expire_holds(&mut self, log: &mut LeaderLog<'_>) -> Option<()> {
-        if !self.is_expiry_due {
-            return Some(());
-        }
+        while self.is_expiry_due && self.expire_batch(log)? {}
+        Some(())
+    }
+
+    /// Returns whether it has logged an entry.
+    fn expire_batch(&mut self, log: &mut LeaderLog<'_>) -> Option<bool> {
         let (hold_time_ms, can_expire) = log.prepare_hold_time()?;
         let is_due = self.expiry.is_due(log.get_state().get_ledger(), hold_time_ms);
         // A late expiry is safe, because a capture checks the deadline.
         if !can_expire || (is_due && !log.admit_write(WriteClass::HoldExpiry)?) {
             self.expiry_lookup.cancel_lookup();
-            return Some(());
+            return Some(false);
         }
         if !self.expiry_lookup.is_started() {
             self.is_expiry_due = is_due;
-            if !is_due || self.timer_index > log.get_commit_index() || !log.request_expiry_turn() {
-                return Some(());
+            let awaits_commit = self.timer_index.0 >= log.get_commit_index().0 + MAX_UNCOMMITTED_BATCH_COUNT;
+            if !is_due || awaits_commit || !log.request_expiry_turn() {
+                return Some(false);
             }
             self.expiry.start_batch(log.get_state().get_ledger(), hold_time_ms);
-            if log.has_full_replica() {
-                self.expiry.shorten_batch(MAX_TIMER_COUNT_ON_FULL_DISK);
-            }
+            self.expiry.shorten_batch(if log.has_full_replica() {
+                MAX_TIMER_COUNT_ON_FULL_DISK
+            } else {
+                MAX_TIMER_COUNT
+            });
             log.record_background_work(TIMER_TIME * self.expiry.count_batch_timers());
         }
+        let previous_index = log.get_last_index();
         match log.poll_rows(&mut self.expiry_lookup, |rows, visit| self.expiry.visit_keys(rows, visit)) {
             Poll::Pending => {}
             Poll::Ready(Err(_)) => self.is_expiry_due = false,
@@ -57,7 +69,7 @@ impl LedgerLeader {
                 self.timer_index = log.get_last_index();
             }
         }
-        Some(())
+        Some(log.get_last_index() > previous_index)
     }
 
     /// Lets `add_holds` name holds that must end before their timers. The next [`Self::advance_ledger`] starts that.
