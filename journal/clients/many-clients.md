@@ -56,7 +56,8 @@ it is only an upper bound on a call's age, and a refusal costs most of what a pa
 Four nodes were paused in turn for 2 s, under transfers of which half had one payee. No call failed, because their groups fail over.
 What remained is the client's memory: calls to a group without a successor, and transfers that wait for a credit there, could fill `max_pending_bytes`. That takes about 20,000 such calls/s.
 Above half of it, transfers now do not wait, and a group that has been silent for a fifth of the timeout gets no new call while others answer. On virtual time, the pending calls stay at 151 of 300 instead of 501.
-`hung_leader_of_a_hot_payee_fails_no_call_of_another_group` checks this on real nodes, without a successor. An `async` call could wait instead of failing, but a later call to its group could then overtake it.
+`hung_leader_of_a_hot_payee_fails_no_call_of_another_group` checks this on real nodes, without a successor. `workloads/hung-payee.toml` failed no call in four of six runs, with a p99 of 0.1 to 0.8 s in the first second of each hang. One on a busy machine had 1,124 `OVERLOADED`.
+**In the only run on a quiet machine, 2,564 calls timed out in the third hang, and credits waited for 46 s.** They resumed 60 s after the first hang, of node 0, which suggests a barrier that timed out. That run kept no logs. An `async` call could wait instead of failing, but a later call to its group could then overtake it.
 
 ## Where features meet
 

@@ -83,7 +83,7 @@ The 36 to 88 ms above were mostly the busy machine.
 ## A saturated node starved its subscribers
 
 The budget did not grow during an iteration, so the tasks got 0.5 ms of each, however long it was. With 8,000 subscriptions on one node of a busy machine, 78 of 200 records were up to 12.7 s late, against 3 and 1.4 s in 0.6.0
-(`subscriptions_starve_after_failover.py`). Tasks that have waited now get a quarter of the last iteration, up to 10 ms. Half would let an estimate that is too low by half prolong the iterations without a limit.
+(`subscriptions_starve_after_failover.py`). Tasks that have waited now get a quarter of the last iteration, up to 10 ms. Two runs then had 7 and 23 late records, and 0.6.0 had 23, all at a load of 180 on 32 cores. Half would let an estimate that is too low by half prolong the iterations without a limit.
 
 ## Where features meet
 

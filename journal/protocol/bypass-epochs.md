@@ -98,6 +98,15 @@ The simulator got a fault that loses packets and retransmits them as TCP does, a
 - **1% loss is not found.** The simulated p99 is then 2 to 12 ms, and the real one was unchanged.
 - **At 40% loss, some groups stay on the lossy node.** It has fenced their peers before its episode, and never pairs for long enough to hand over. 66 of 200,000 simulated calls failed.
 
+#### Overloaded machines
+
+With 600 nodes and transfers, on machines that were up to 85% busy, 359 episodes started in 85 s. About 10 nodes were slow at a time while healthy, mostly on the busiest machines.
+Within 6 s of each heal about 90 were, and their groups had 18% of the writes for 15 s. Two rules answer that, and neither has run on those machines or in the simulated cluster under such a load:
+
+- For 15 s after the whole other rack was unreachable for a second, a node gives no new verdict and starts no episode. A restarted rack knows of no outage, so the other needs both halves.
+  The suspicion of one peer could not count, because a lossy node is suspected all the time. A node that becomes slow in that time stays in the commit path until its end.
+- Above a median of 5 ms, the threshold rises with four times the median instead of twice.
+
 ### Credits
 
 Credits and seals first waited for B's flush, because a credit that relies on a tail made every payee's node sweep all groups (X20), and some machine is always slow.

@@ -26,6 +26,12 @@ const SLOT_DURATION: Duration = Duration::from_millis(100);
 /// A sample is slow above this multiple of the median, plus [`SLOW_MARGIN_US`].
 const SLOW_FACTOR: u32 = 2;
 const SLOW_MARGIN_US: u32 = 5000;
+/// The part of the median above [`SLOW_MARGIN_US`] counts this many times more, because the latencies of overloaded machines differ more.
+const OVERLOAD_FACTOR: u32 = 2;
+/// After the whole other rack was unreachable for this long, the catch-up makes some nodes of both racks slower than others.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
+/// For this long after such an outage, a node finds no further peer slow, and starts no episode.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(15);
 /// A peer is found slow with this many slow slots among its latest eight. A single stall fills only one. A lower count for a
 /// peer that is slow already would let the ordinary outliers of a noisy disk prolong its episode without end.
 const MIN_SLOW_SLOT_COUNT: usize = 4;
@@ -73,6 +79,9 @@ pub(crate) struct SlownessMonitor {
     slow_peer_count: usize,
     slot_end: MonotonicTime,
     episodes: Episodes,
+    /// The last tick with a healthy peer in the other rack.
+    other_rack_seen_at: Option<MonotonicTime>,
+    catch_up_end: MonotonicTime,
     /// The argument of the last [`Self::record_own_delay`].
     own_delay: Option<Duration>,
     /// The end of a window of [`SLOT_DURATION`], and the sum of the long delays in it.
@@ -159,19 +168,26 @@ impl SlownessMonitor {
     /// Ends the slot if that is due, and counts the verdicts of the peers for which `is_healthy` holds. Returns whether this node
     /// has become slow, or has ceased to be. It is not slow while `is_busy`, because its load would follow its leaderships.
     pub fn handle_tick(&mut self, now: MonotonicTime, is_busy: bool, is_healthy: impl Fn(NodeId) -> bool) -> bool {
+        if self.peers.iter().any(|(node_id, peer)| peer.is_in_other_rack && is_healthy(*node_id))
+            && self.other_rack_seen_at.replace(now).is_some_and(|time| now > time + MIN_OUTAGE_DURATION)
+        {
+            self.catch_up_end = now + CATCH_UP_DURATION;
+        }
+        let is_catching_up = now < self.catch_up_end;
         if now >= self.slot_end {
             // Ticks are a little late, and would otherwise prolong every second slot by a whole tick.
             self.slot_end = now + SLOT_DURATION * 9 / 10;
             self.judge_slot(|samples| &mut samples.round_trips);
             self.judge_slot(|samples| &mut samples.flushes);
-            self.update_verdicts();
+            self.update_verdicts(is_catching_up);
         }
         let observers = self.peers.iter().filter(|(node_id, peer)| !peer.is_slow && is_healthy(**node_id));
         let verdicts = observers.filter_map(|(_, peer)| peer.remote_verdict);
         let (total_count, slow_count) =
             verdicts.fold((0, 0), |(total, slow), is_slow| (total + 1, slow + usize::from(is_slow)));
         let was_slow = self.episodes.is_active();
-        self.episodes.update_episode(now, !is_busy && slow_count >= MIN_VERDICT_COUNT && slow_count * 2 > total_count);
+        let has_majority = slow_count >= MIN_VERDICT_COUNT && slow_count * 2 > total_count;
+        self.episodes.update_episode(now, has_majority && !is_busy && (was_slow || !is_catching_up));
         was_slow != self.episodes.is_active()
     }
 
@@ -179,12 +195,15 @@ impl SlownessMonitor {
     fn judge_slot(&mut self, get_series: fn(&mut LinkSamples) -> &mut LatencySeries) {
         let median_us =
             find_median(self.peers.values_mut().filter_map(|peer| get_series(&mut peer.samples).get_slot_max_us()));
-        let threshold_us = median_us.map(|median| median.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN_US));
+        let threshold_us = median_us.map(|median| {
+            let overload_us = median.saturating_sub(SLOW_MARGIN_US).saturating_mul(OVERLOAD_FACTOR);
+            median.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN_US).saturating_add(overload_us)
+        });
         self.peers.values_mut().for_each(|peer| get_series(&mut peer.samples).end_slot(threshold_us));
     }
 
     /// The peers that are slow already have the first claim to the limited verdicts, and then the slowest.
-    fn update_verdicts(&mut self) {
+    fn update_verdicts(&mut self, is_catching_up: bool) {
         let mut peers = Vec::from_iter(self.peers.values_mut().filter(|peer| peer.is_in_other_rack));
         let max_count = peers.len().div_ceil(PEERS_PER_VERDICT);
         for peer in &mut peers {
@@ -193,7 +212,7 @@ impl SlownessMonitor {
         let judged_peers = peers.iter().filter(|peer| peer.own_verdict.is_some());
         let usual_stall_count = find_median(judged_peers.map(|peer| peer.samples.round_trips.count_stalls()));
         // A slow peer keeps its share until its episode has ended.
-        peers.retain(|peer| peer.is_slow || peer.has_slow_samples(usual_stall_count));
+        peers.retain(|peer| peer.is_slow || (!is_catching_up && peer.has_slow_samples(usual_stall_count)));
         peers.sort_by_key(|peer| Reverse((peer.is_slow, peer.count_slow_slots())));
         for peer in peers.into_iter().take(max_count).filter(|peer| peer.has_slow_samples(usual_stall_count)) {
             peer.own_verdict = Some(true);

@@ -23,6 +23,8 @@ struct Cluster {
     /// By the time of arrival: the sender, the recipient and the report.
     frames: BTreeMap<u64, Vec<(u32, u32, ReportExtension)>>,
     is_busy: bool,
+    /// Set while every peer is suspected.
+    is_cut: bool,
 }
 
 impl Cluster {
@@ -35,7 +37,7 @@ impl Cluster {
             monitor
         };
         let monitors = (0..node_count).map(create_monitor).collect();
-        let mut cluster = Self { monitors, time_ms: 0, frames: BTreeMap::new(), is_busy: false };
+        let mut cluster = Self { monitors, time_ms: 0, frames: BTreeMap::new(), is_busy: false, is_cut: false };
         assert_eq!(cluster.run_for(1500, slow_down_nodes(&[1], SLOW_DISK)), [], "new links have no samples");
         cluster
     }
@@ -55,7 +57,7 @@ impl Cluster {
                 let (now, latencies) = (self.get_time(sender_id), get_latencies(sender_id, self.time_ms));
                 let monitor = &mut self.monitors[sender_id as usize];
                 if self.time_ms.is_multiple_of(50) {
-                    monitor.handle_tick(now, self.is_busy, |_| true);
+                    monitor.handle_tick(now, self.is_busy, |_| !self.is_cut);
                 }
                 for flush_ms in [latencies.flush_ms, latencies.next_flush_ms.unwrap_or(latencies.flush_ms)] {
                     monitor.record_own_delay(now, Some(Duration::from_millis(flush_ms)));
@@ -133,6 +135,25 @@ fn slow_rack_general_overload_and_own_load_make_no_node_slow() {
         assert_eq!(Cluster::new(8).run_for(3000, |_, _| latencies), []);
         assert_eq!(Cluster::new(8).run_for(3000, slow_down_nodes(&[1, 3, 5, 7], latencies)), []);
         assert_eq!(Cluster { is_busy: true, ..Cluster::new(8) }.run_for(3000, slow_down_nodes(&[1], latencies)), []);
+    }
+}
+
+#[test]
+fn overloaded_rack_has_a_slow_node_only_far_above_its_median() {
+    for (flush_ms, expected) in [(60, vec![]), (90, vec![1])] {
+        let get_latencies = |node_id, _| Latencies { flush_ms: if node_id == 1 { flush_ms } else { 20 }, ..FAST };
+        assert_eq!(Cluster::new(8).run_for(3000, get_latencies), expected);
+    }
+}
+
+#[test]
+fn no_node_becomes_slow_in_the_catch_up_after_a_rack_cut() {
+    for (cut_ms, expected) in [(500, vec![1]), (2000, vec![])] {
+        let mut cluster = Cluster { is_cut: true, ..Cluster::new(8) };
+        cluster.run_for(cut_ms, |_, _| FAST);
+        cluster.is_cut = false;
+        assert_eq!(cluster.run_for(14_000, slow_down_nodes(&[1], SLOW_DISK)), expected);
+        assert_eq!(cluster.run_for(2000, slow_down_nodes(&[1], SLOW_DISK)), [1]);
     }
 }
 
