@@ -70,7 +70,7 @@ A throwaway task on the node's thread woke every 0.5 ms, and logged the thread's
 
 ## Smaller batches of timers
 
-A batch now has 32 timers, and eight batches may wait for their commit, since one per flush would expire only 5,000 holds per second in a group. One run each on a quiet machine, with 600,000 holds and a cold page cache:
+A batch now has 32 timers of each queue, and eight batches may wait for their commit, since one per flush would expire only 5,000 holds per second in a group. One run each on a quiet machine, with 600,000 holds and a cold page cache:
 
 | Timers per batch, charge | p99 of each second of the expiry, in ms | Before it |
 |---|---|---|

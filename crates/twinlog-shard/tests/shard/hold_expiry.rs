@@ -9,9 +9,11 @@ use crate::*;
 #[test]
 fn expiry_of_many_holds_of_a_closed_account_leaves_room_for_the_other_records_of_its_entry() {
     let mut pair = ShardPair::start(1);
-    let create_hold = |number| {
+    let create_hold = |number: u64| {
         let (id, payer) = (format!("hold-{number}"), Payer::new_external("alice"));
-        AppendRequest::new_hold(payer, NewHold::new(id.clone(), 1, Duration::from_secs(20))).with_idempotency_key(id)
+        // A batch takes 32 timers of each queue, so only several timeouts fill it.
+        let timeout = Duration::from_secs(20 + number % 7);
+        AppendRequest::new_hold(payer, NewHold::new(id.clone(), 1, timeout)).with_idempotency_key(id)
     };
     (0..700).for_each(|number| _ = pair.start_call(LEADER, create_hold(number)));
     pair.start_call(LEADER, AppendRequest::new([NewRecord::delete("alice")]));
