@@ -55,6 +55,8 @@ A real partition of 600 nodes under transfers ended with leaders in both racks, 
 
 Only 14 of rack-a's 1,164 fences name a bypass. This is not fixed. A node that finds a single peer in the other rack silent could read the claim before it fences, and the claim could go to the rack
 that already has solo leaders. But two stages with different winners need a rule that the first stage alone, the loss of some machines, does not pay for.
+The expected failure `cut_that_reaches_some_nodes_first_leaves_all_leaders_in_one_rack` repeats it, with 76 and 23% of the leaders. A third option is that a node claims at once only if its holders
+have lost the other rack too, and otherwise waits like an isolated node, so that its peers take its groups.
 
 ## The leaders' rack
 

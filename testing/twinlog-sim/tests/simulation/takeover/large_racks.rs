@@ -86,3 +86,18 @@ fn losers_take_the_groups_of_winners_that_fail_after_the_claim() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+#[ignore = "expected failure: the peers of the first nodes see single failures, and fence although the other rack has the claim"]
+fn cut_that_reaches_some_nodes_first_leaves_all_leaders_in_one_rack() -> TestResult {
+    let mut simulation = start_large_cluster()?;
+    for node_id in (1..NODE_COUNT).step_by(8) {
+        simulation.start_fault(Fault::Cut { from: Target::Node(node_id), to: Target::Rack(0) });
+    }
+    simulation.run_for(SECOND * 2)?;
+    simulation.start_fault(RACK_CUT);
+    simulation.run_for(SECOND * 6)?;
+    let percentages = measure_solo_percentages(&simulation);
+    assert!(percentages.contains(&100), "the racks lead {percentages:?} percent of the groups");
+    Ok(())
+}
