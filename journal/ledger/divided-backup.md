@@ -73,6 +73,9 @@ Two nodes take only 107 MB/s, of 4,651 MB. A backup with one partition does 62 t
 
 **There both miss 200 MB/s, and the restore's 79% misses 80%.** The last process also opens the groups and waits for the nodes. A process used 1.1 to 2.6 cores and under 1.1 GB. What it waited for was not measured.
 
+A restore of 1.3 GB per node under three kills of its process and of nodes equalled the source in every record. At 6.6 GB it ended after three of four planned kills, and the script stopped before that comparison.
+Without kills, the trial balance of that size matched.
+
 ## What was left out
 
 - The nodes still write 8 to 11 bytes for each restored one: two copies, each with a mirrored WAL, segments and key runs. At 80 TB in four hours that is about 100 MB/s per node, which is no limit.
