@@ -47,6 +47,7 @@ An offer after each trim, which tells the follower of it sooner, gained nothing 
 Then 4 of 1,200 other seeds of `--slow-nodes` failed, and 2 of 2,000 with `--transfers`. Three of those six advance steadily and pair after 34 to 37 s. The time of a catch-up in steps grows with the backlog over the free space, which no fixed bound covers.
 In the others a full follower frees nothing. One had a large WAL, and passes since the last row. The other two have a manifest of 131 KB, and a WAL of 221 KB without a reserve file, and are not diagnosed further.
 These seeds ran before the last two rows. `retention_frees_two_disks_that_filled_in_turn` passed 96 of 96.
+With all rows, none of 400 new seeds each of `--slow-nodes`, `--ledgers`, `--backup` and `--transfers` failed, which is too few to show a lower rate.
 
 | Feature | The steps of a learner |
 |---|---|

@@ -138,6 +138,7 @@ Time until all are paired, in ms. These are single runs of `twinlog-sim benchmar
 | Run | Before | After | The change |
 |---|---|---|---|
 | 40 nodes, `--earlier-pause-ms 500` | 4,130 | 212 | An outage ends the history of flaps. |
+| 600 nodes, 20,000/s, a cut of 4.5 s, the same pause | 4,120 | 460 | All changes of this section |
 | 40 nodes, `--catch-up-pause-ms 500` | 720 | 720 | None: the barrier follows the pause by 170. |
 | 40 nodes, 12,000/s with 15% on one key, 4 starved, iterations of 0.3 ms, a cut of 12 s, entries | 666 | 292 | Held entries count an eighth toward the rounds. |
 | The same with snapshots | Not run | 446 | None: the follower stages 20 MB at the rate that its disk's scheduler allows. |
