@@ -59,6 +59,31 @@ The fourth row is from a later series on another host, so its step is partly tha
 
 Checkpoints need no further smoothing. Each is paced over most of its interval, and no second of the runs without steal differs by over 10% from their mean.
 
+## Against 0.6.0
+
+25764185, which also has other changes of the same days, alternately with 5ea4e595. No run had 1% of steal.
+
+| Workload | Measure | 0.6.0 | Now | Ratio | Target |
+|---|---|---|---|---|---|
+| `transfers-full-rate --rate 400000 --duration-s 8` | 1,000 calls/s | 255, 262, 273 | 375, 408, 396 | 1.45 to 1.56 | 1.6: missed |
+| | The worst second | 30, 81, 97 | 358, 394, 374 | | |
+| | Bytes per call | 4,440, 4,220, 4,120 | 2,570, 2,520, 2,550 | 0.6 | |
+| `peak-payments --rate 1200000 --duration-s 8`, one run | 1,000 calls/s | 632 | 700 | 1.11 | 1.4: missed |
+| | Bytes per call | 2,060 | 1,140 | 0.55 | |
+| `transfers-node-shape --duration-s 6`, one run | Bytes per call | 22,200 | 20,900 | 0.94 | 0.85: missed |
+
+**The gain is that the rate lasts.** Before its disk slows down, 0.6.0 completes about 380,000 calls/s too. In overload, credits lag by seconds in both versions.
+
+| Target | Roofline |
+|---|---|
+| Saturated transfers | A call takes 55 µs in the nodes and 15 in the load generator, so the 29.5 busy cores complete 420,000/s, and the load offers 436,000. The disk takes 1.0 GB/s, which is still above its sustained rate on these hosts. |
+| Saturated payments | The eight shard threads are 94% busy, and the load generator takes as much CPU time as the nodes. The target needs 8 instead of 10.7 µs on the shard's thread, and 33 instead of 39 in all. |
+| Bytes at 250 calls/s per node | A call has 1.75 flushes, each of at least two pages: 14,300 bytes. They take 16,800, since every sixth crosses a page boundary. The rest formats a WAL that still grows. [Padding](../node/commit-path.md#each-change-by-itself) would reach about 0.87. |
+
+**The p99 of a healthy `transfers-full-rate` has another cause, which is not removed.** It was 308 ms with a median of 51, in one run, and no second had under 190. A flush took 0.95 ms on average, replication 13 ms, and an append 70 ms at its node.
+The event loops were about 90% busy: at 150,000/s a call takes 105 to 120 µs instead of 55, because batches are small. So that rate fills the machine, although it is 40% of the saturated one. The queue in which an append spends the other 55 ms was not found.
+Without pinning and the affinity rule the median was 58* instead of 73*, and on tmpfs 10*.
+
 ## Entries
 
 A transfer with a receipt had its idempotency key four times and its payer three times. Now the header has the debit: timestamp, payer and key. A record whose key or debit equals it has a flag instead.
