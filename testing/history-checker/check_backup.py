@@ -42,7 +42,7 @@ def check_backup_rows(checker):
     ) in rows:
         log = checker.logs[group]
         if (
-            kind in ("rejection", "maintenance")
+            kind in ("rejection", "maintenance", "recovery")
             or offset >= log.known_end
             or not (record := log.records[offset]).timestamp
         ):

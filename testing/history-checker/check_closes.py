@@ -120,6 +120,12 @@ class CloseChecker:
             )
         for line in lines:
             debit = self.ledger.payment_checkers[log.group].debits.get(line.offset)
+            previous = log.records[line.offset - 1].system if line.offset not in log.boundary_set else pb.SystemRecord()
+            # The end of a hold that a rejected credit has funded is not that credit.
+            if previous.closed_hold.deadline_ms or previous.expired_hold.deadline_ms:
+                if debit and line.reference == debit.reference:
+                    self.report("wrong_statement_payer", summary, f"{format_message(line)} has the credit's reference")
+                continue
             if debit and (line.reference, list(line.counterparties)) != (
                 debit.reference,
                 [debit.payer] * bool(debit.payer),

@@ -299,7 +299,9 @@ def change_page(kind, page_type, field, **values):
     def has_field(data):
         return getattr(page_type.FromString(data), field)
 
-    pages = select_summary(kind, lambda summary: any(map(has_field, summary["pages"])))["pages"]
+    pages = select_summary(kind, lambda summary: summary["start"] > 0 and any(map(has_field, summary["pages"])))[
+        "pages"
+    ]
     index = next(index for index, data in enumerate(pages) if has_field(data))
     page = page_type.FromString(pages[index])
     set_fields(getattr(page, field)[0], **values)

@@ -98,7 +98,9 @@ def probe_account_rules(stub, group, part):
     key = LEDGER_PREFIX + b"absent"
     probes = [(key, "INVALID_ARGUMENT", {"records": [{"key": key, "value": b"1"}]})]
     for key, record in records.items():
-        if key.startswith(LEDGER_PREFIX) and (record.account.state or record.account.minimum > -(2**62)):
+        if key.startswith(LEDGER_PREFIX) and (
+            record.account.state or record.account.HasField("minimum") and record.account.minimum > -(2**62)
+        ):
             credit = {"group": group, "key": LEDGER_PREFIX + b"absent", "amount": 2**61}
             transfer = {"payer": {"key": key, "minimum": -(2**63)}, "credits": [credit]}
             probes.append((key, "ACCOUNT_BLOCKED" if record.account.state else "OVERDRAFT", {"transfer": transfer}))
