@@ -97,3 +97,48 @@ These tests changed later, and the same reader checked them.
 | The smallest page of the simulator's continuous backup | 1,536 bytes were an eighth too many for entries that grew by a third. The tests pass with 1,365. |
 | The refusal of a restore after a decline, and the kind in `minio_backup_under_faults.py` | As strict. The first has one more case. |
 | The transfer fixtures ignore `Record.payment` | As strict as before. Nothing checks the events that are derived from those old entries. |
+
+## The second series
+
+Another model that wrote none of the code tested f531ad97 to a13ba024, nearly always with development builds, at a load average of 30 to 260. It judged no speed.
+
+| Mechanism | Promise | Episode or check |
+|---|---|---|
+| TLS | Renewals, revocations and a new CA stop no group, a revoked client loses its access, and each record names its writer. | `certificates`, `TLS=1` |
+| Background turns | Crowds of waiting reads and of holds with one deadline get right answers. | `crowd_weight`, in every run |
+| The reply queue, overload control | Each call of 300 streams gets one reply on its own stream, and no refused call is applied. | `overload` |
+| Thread pinning | Only the two threads stay pinned. | Active in every run. In 100 samples of all nodes they were pinned a fifth of the time, and no other thread twice in a row. |
+| The relay's read of all etcd members | As for any relay | `relays` with `STORE=etcd3`, whose members are isolated or delayed. The relay has no metric that shows which path a read took. |
+| Credits in a bypass | After the loss of the leader and its holder, the repair is complete despite trims. | `bypass_loss` |
+| WAL parity | One bad page on every node at once loses nothing. | `wal_pages`. `small_files` now stripes a part of the files. Power cuts and really full disks ran only before the parity. |
+| Shared payers and references | Every record, event and debit is as before, also after a compaction or a restore. | Receipts under the idempotency key, in every run |
+| Closes and statements | They equal the replayed logs, also from the archive, after a `prune`, and in a restored cluster. Each total is 0. | `check_closes.py`, `archive.py` |
+| A divided restore | It survives kills and reboots of its nodes, and keeps writers, events and the rules of accounts. | `restore.py` |
+| The status, the health port, `slow_stages` | They match a cut, a one-way cut and a stopped rack. The stages fit into their call. | `status` |
+| A file of transfers | Each row is paid once. | A script paid 58,000 dependent rows through kills of the command and of nodes, with concurrent runs, and the balances were exact. 113 variants of two files were read rightly or rejected. |
+
+| | Count |
+|---|---|
+| Runs of 1 to 5 minutes, on 2 to 8 nodes | 197, of which 141 passed at once. 38 were upgrades from 0.6.0 with a step back, 13 had three members of etcd, and 11 had TLS. Only four short ones ran on the last commit. |
+| Recorded attempts, and acknowledged appends | 8.1 million and 1.3 million, of which 311,000 had one copy |
+| Episodes, forced recoveries, reversals and restores | 849, 245, 812 and 144 |
+| Compared closes, lines of statements, and statements with `--backup` | 7,698, 194,405 and 3,877 |
+
+`run.py 8214 70 recovery,survivor_loss,wal_damage,refill`, with a backup and many trims, is the run that found the first of the faults below. About 40 runs failed only for the third.
+
+No run lost an acknowledged write, applied one twice, read a stale value or changed the sum of a ledger.
+
+| Found in the product | Result |
+|---|---|
+| After a forced recovery, a trim interrupted the backup's new series, and `backup compact` dropped 99 committed records from the archive's index, so that statements across them fail. | [Partly fixed](../bugs/backup/archive-drops-records-of-interrupted-series.md) in d77e0fd5. The case of this run still has the gap, an expected failure and a known issue. |
+| `transfer-file` paid 1.00 for the row `2,bank,bob,1,250.00,`, because it ignored a surplus empty cell. | Fixed in ebbea39b, with three weaknesses of the batch's record: a concurrent run reported that nothing was paid, a forced recovery could lose the record, and a raised window could admit a second payment. The last two were found by reading. |
+| The statement's line for the remainder of a rejected credit named a payee that the account had not paid. | Fixed in 752c7b9d |
+| The capture of a hold that was opened from a rejected credit had the reference and the payer of that credit. | Fixed in 2dc1d716 |
+| A takeover that appended a tail and lost its election logged nothing. | It logs `tail_appended`. |
+| With TLS, a clock before the start of a certificate's validity cuts its node off. | It is inherent, and now in the manual. |
+| A consumer starts early after any election of a replica that has rebooted while the racks' clocks disagree. | The known issue named only a takeover, and is corrected. Its test covers only that case. |
+
+The other failed runs were errors of the checker: it lacked `writer`, passed a flag that `backup verify` does not take, took the wrong generation for a rejected credit, read statements before a compaction or beyond a slow clock,
+expected `previous_offset` on a hold from 0.6.0, did not count one kind of restart as downtime, rewrote MinIO's password file, did not accept the known early start after the reboot of a survivor,
+and did not know the backup's `recovery` rows, the repair's suspense keys, or the corrected end of a hold. Eleven further runs had an invalid node setting, and are not counted.
+Not run: the rebalance by load, access lists under faults, memory images, Java, and separate machines. These changes to the checker have had no second reader.

@@ -125,7 +125,7 @@ and the empty node read version 5 of the metadata in its first poll. So the asse
 
 | Check | Now | Shown to fail by |
 |---|---|---|
-| X23 | It excuses only the positions that a replica has appended while it checked a tail in the other rack. X23 names that case. No new violation in 6,500 seeds. | Followers that hold nothing fail 13 of 300 seeds of `--transfers`, and 8 with the former check. |
+| X23 | It excuses only the positions that a replica has appended while it checked a tail in the other rack. X23 names that case. No new violation in about 6,400 seeds. | Followers that hold nothing fail 13 of 300 seeds of `--transfers`, and 8 with the former check. |
 | Late expiry | Only appends of a slow leader are omitted. The manual names slow reads. | `mutate.py --exemptions`, which has a permitted and a reported case for each of these five rows |
 | Reversed credits | The payee's peer must have logged `tail_appended`, a new event: a takeover that appended a tail and then lost its election had left no trace, and one such run had 66 reversals. The barrier's timeout comes from the episode's log lines. The former counter also excused all later episodes. | |
 | Bypass without the witness | It needs `tail_protected`, and a bypass or rejoin that was logged after the last write of an earlier epoch. | |
