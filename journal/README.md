@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision, with the options that were tried and their figures. [bugs/](bugs/) has one for each bug, named after its reproduction.
+One file for each design decision, with the options that were tried and their figures. [bugs/](bugs/README.md) has one for each bug, and a page of invariants and rejected fixes for each area.
 [Open problems](open-problems.md) leads to every known fault and missed target.
 
 ## Protocol and failover
