@@ -202,6 +202,7 @@ The simulation ran 1,500 and 2,500 seeds of `--slow-nodes` on earlier commits, a
 - One repair was incomplete after both replicas of a group were wiped, and the checker found no cause for that. It was not analyzed further, and did not repeat in 360 seeds that wipe two of A, B and H.
 - Six of those seeds lost A and H between B's flush of the first entry and the fence. B then waits for H's tail (B5), and needs a forced recovery, which the simulator's operator did not know.
 - The check of X23 took the tail of a deposed leader for a part of the history, and is corrected.
+- After credits ceased to wait, 16 of about 2,100 further seeds missed the bound for pairing, 14 of them with small disks. None had another violation.
 
 The model:
 

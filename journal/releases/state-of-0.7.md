@@ -25,11 +25,11 @@ Not run at full size: the floor, a real partition, a rack's power loss, leaders 
 
 | Measure | Now | Target | What stands in the way |
 |---|---|---|---|
-| [A slow machine leaves the commit path](../protocol/bypass-epochs.md): p99 of each second from the third on | Slow disks: 4 to 7, and 24 once. Starved CPUs and stalling links: 3 to 8. Healthy: 4 to 7. | Twice the healthy p99 | Met in one run each of 21d3e5c7 on a quiet machine, but not on a busy one. No run had real packet loss. Credits still wait for the slow replica. |
+| [A slow machine leaves the commit path](../protocol/bypass-epochs.md): p99 of each second from the third on | On 40 machines, against 8 to 9: throttled disks 9 to 14, starved CPUs 10 to 17, delay 10 to 12, 20% loss 9 to 13. With 3% and 5% loss mostly 9 to 14, and single seconds 28 to 53. | Twice the healthy p99 | Light loss is found after 2 to 4 s, and its episode can lapse. The rules against the 90 episodes after a heal of 600 busy nodes have only unit tests. |
 | Rebuild of 267 GB, from 5.6 GB on 28 machines | 11 minutes, p99 14 to 26 against 6 | 10 minutes, twice | [The source with four groups](../cluster/rebuild-from-many-to-many.md), whose steady rate suggests 9.5. It needs a longer run. |
 | [1,000 subscribers; many producers](../node/background-turns.md) | p99 8 to 9; 7 | No delay | |
-| Holds with one deadline | p99 36 to 88 | No delay | Batches of 200 timers. The last charge has no clean run. |
-| [1,000 clients](../clients/many-clients.md) | No collapse with a core per node | | With half a core, calls time out instead of getting `OVERLOADED`. |
+| Holds with one deadline | p99 6 to 14, against 5 to 8 | No delay | The expiry takes half of the thread. |
+| [1,000 clients](../clients/many-clients.md) | With half a core per node, 58 to 67% of the calls succeed, instead of none. | `OVERLOADED` instead of timeouts | The wait for a socket's turn is not counted. |
 
 ## The commit path
 
@@ -85,7 +85,8 @@ The changes to unary calls and to the Rust client are not built, and the README'
 | A cut that spreads for seconds leaves leaders in both racks, and their credits wait for the heal. | [A real partition of 600 nodes](../protocol/hung-leader.md#a-cut-that-spreads-for-two-seconds) |
 | [A small disk](../ledger/advancing-repair-cursor.md#small-disks-in-random-seeds) catches up in steps that take longer than the simulator's bound, or stays full of its manifest or memtable. | 4 of 1,200 seeds of `--slow-nodes` (3236, 3501, 3987, 4172), and `--transfers` 20322 in 2,000. Seeds shift with each commit. |
 | Failures that did not repeat, and have no diagnosis | Transfer seed 160, `new_node_relieves_a_full_node`, and a `Pending` credit in `channel_to_a_group_that_has_lost_both_copies_stops_until_it_is_repaired` |
-| A repair stayed incomplete after both replicas were wiped. | One of 6,000 seeds of `--slow-nodes` |
+| A repair stayed incomplete after both replicas were wiped. | One of 6,000 seeds of `--slow-nodes`. It did not repeat in about 2,100 later ones, or in 360 that wipe two nodes of a bypass. |
+| After two hangs of single nodes, a third failed calls for 2 s, and credits waited for 46 s. | One of six runs of [`hung-payee`](../clients/many-clients.md#a-hung-node-and-the-other-groups), without logs. The times suggest the barrier's timeout. |
 | A catch-up below 1 Mbit/s takes over a minute if the load and the heartbeats nearly fill the link. | [The simulator](../protocol/catch-up-pacing.md#a-link-below-1-mbits). `rack_cut_then_rack_loss.py paired` was not repeated. |
 | A reverted leader can keep another entry at a committed position. | [From reading](../bugs/rollback/deposed-survivor-keeps-reverted-entry.md) |
 | A backup withdrew 300 ms of restorable times after a forced recovery. | `--backup`, seed 9300125, which no longer repeats |
