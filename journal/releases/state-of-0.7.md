@@ -37,8 +37,8 @@ Not run at full size: the floor, a real partition, a rack's power loss, leaders 
 |---|---|---|---|
 | `transfers-node-shape` | CPU per call | 0.50 to 0.58 with the profile-guided build, 0.66 to 0.73 without | 0.6 |
 | | Bytes per call | 0.92 to 0.95 | 0.85 |
-| Saturated payments | Rate | 1.07 to 1.27 | 1.4 |
-| Saturated transfers | Rate | 1.4 in single runs, and no second collapses | 1.6 |
+| Saturated payments | Rate | 1.11, in one run | 1.4 |
+| Saturated transfers | Rate | 1.45 to 1.56, and no second collapses | 1.6 |
 
 That comparison is in [the commit path](../node/commit-path.md#the-commit-path-of-070). Thread pinning, a fifth of the first gain, needs eight CPUs.
 [The regression of saturated transfers](../storage/bytes-of-a-transfer.md) is removed: a call writes 2,500 bytes instead of 6,500, with smaller entries and [parity in the WAL](../storage/wal-parity.md). CPU time is now the limit.
