@@ -110,7 +110,7 @@ Another model that wrote none of the code tested f531ad97 to a13ba024, nearly al
 | Thread pinning | Only the two threads stay pinned. | Active in every run. In 100 samples of all nodes they were pinned a fifth of the time, and no other thread twice in a row. |
 | The relay's read of all etcd members | As for any relay | `relays` with `STORE=etcd3`, whose members are isolated or delayed. The relay has no metric that shows which path a read took. |
 | Credits in a bypass | After the loss of the leader and its holder, the repair is complete despite trims. | `bypass_loss` |
-| WAL parity | One bad page on every node at once loses nothing. | `wal_pages`. `small_files` now stripes a part of the files. Power cuts and really full disks ran only before the parity. |
+| WAL parity | One bad page on every node at once loses nothing. | `wal_pages`. `small_files` now stripes a part of the files. One run each had power cuts and really full disks. |
 | Shared payers and references | Every record, event and debit is as before, also after a compaction or a restore. | Receipts under the idempotency key, in every run |
 | Closes and statements | They equal the replayed logs, also from the archive, after a `prune`, and in a restored cluster. Each total is 0. | `check_closes.py`, `archive.py` |
 | A divided restore | It survives kills and reboots of its nodes, and keeps writers, events and the rules of accounts. | `restore.py` |
