@@ -74,7 +74,7 @@ The changes to unary calls and to the Rust client are not built, and the README'
 ## Next steps
 
 1. Lower the CPU time of small batches, which fill the machine in a healthy `transfers-full-rate`.
-2. Narrow the checks that [the second reader](../checks/review-of-changed-tests-0.7.md#the-second-series-of-changes) found weaker, first the simulator's check of X23. Then diagnose the seeds below. Most are one kind: a small disk that pairs late.
+2. Give the [changes to the checkers](../checks/outside-tests-0.7.md#the-second-series) a second reader, and diagnose the seeds below. Most are one kind: a small disk that pairs late.
 3. Run `node-shape-leader-faults` on a quiet machine, and split the first commit after a hung rack into its waits.
 4. Run `.ci/run --release`, which never has. Format 7 has no fixture. The documents have about 93,000 words, against a limit of 88,000.
 
