@@ -134,3 +134,50 @@ and the empty node read version 5 of the metadata in its first poll. So the asse
 | `slow_nodes.rs` | Both tests also run without bypasses, with their former assertion. | |
 | The two tests of pauses | They also run with bypasses, and then count fences and elections. | |
 | `backup_continues_after_a_trim_past_lost_records*` | Unchanged, and as strict as before. Its restore is compared with the model's log, which excuses a key only if the backup reports lost keys. | |
+
+## The third series of changes
+
+A model that wrote none of the changes read those since f531ad97, and ran no test. [The second series, restored](#the-second-series-restored) is as that table says, except for the consumer's start.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's operator | It may force a recovery after a bypass has lost the disks of its leader and its holder before the fence. | **Weaker.** Six seeds of a new script needed it. The group waits although the slow peer is intact, and a pair of 0.6.0 took over then. The guarantees say that it waits for the holder, but name no forced recovery. The rule also requires no bypass: any awaited holder without its disk suffices. Require the bypass, and document the recovery. |
+| History checker: consumer start | It excuses the election of any replica that has rebooted after a clock step, and the reboot of the only active replica. | **Weaker.** The first case needed a takeover from a tail, and the known issue was widened with the checker. The checker also excuses it after the clocks agree again. End it there. Skips still fail. |
+| `replaced_node_stops_no_credit_snapshot_trim_or_backup` | The simulated backup calls a learner last. | **Weaker.** The bounds are the same, but the helper reads each replica's true role, which no client knows. The real backup uses a client that remembers the leader, so the old harness was too slow. Let it remember the node of its last reply, in all tests. |
+| `tail_with_the_whole_log_on_a_wiped_node_outlasts_the_survivor` | Two of eight seeds must reach that state, instead of seed 0. | **Slightly weaker.** The check for loss runs in more seeds, but the backfill may fail to start in six. Delay the learner's first answer, and require every seed. |
+| `credits_seals_the_backup_and_the_repair_cursors_go_on` | Trims must follow within 3 s. It no longer requires zero probes in a bypass. | **Slightly weaker**, because credits now rely on the tails. It has no bound on the probes. Add one, as in `rebuild.rs`. |
+| History checker: holds | A moved hold may lack `previous_offset`. A statement's line after the end of a hold must only differ from the credit's reference. | **Slightly weaker** than when these checks were added. Require the link unless a node runs 0.6.0, and compare the line with the hold's own reference and payer. |
+| History checker: backup | It skips rows of the kind `recovery`, and accepts "in the future" after any clock step. | **Slightly weaker.** Require a forced recovery of that group, and a clock that is behind at that time. |
+| History checker: restore | It may fail while faults strike the new cluster. | It is as strict. One repetition without faults must succeed. |
+| `call_does_not_wait_at_a_low_rate_or_with_none_in_flight` | The low rate is 1 call per ms with 12 in flight, instead of 3 with 24. | **Slightly weaker**, on purpose: calls to a slow node now wait, which two new tests state. The limit of 16 calls is tested on the formula. |
+| `deletion_of_an_archive_frees_a_full_disk_and_keeps_other_archives` | It fills the disk twice, because a full node shrinks its WAL. | It is as strict. It still asserts a full disk before the deletion. |
+| `new_wal_file_takes_at_most_an_eighth_of_the_memory_budget` | Its entries are half as large, and the file is half as large. | It is as strict for a striped file. No test bounds a mirrored file now. |
+| The scheduler's tests, `wal_copies.rs`, `random_faults.rs`, `sectors.rs` | A new class shifts the indexes, and a step has `extra_bytes`. | They are as strict. Bounds and seeds are the same, and parity has its own tests. |
+| `hang_of_a_leading_node_stays_within_its_bounds` | Each of six seeds must stay within 180 ms. | It is stricter. Two of five could take 230 ms. |
+| `follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_offers`, the pacer's tests | The pairing has its 7 s again, and the case of 4 ms noise is back. | They are restored. |
+| The simulator's hold model and timed reads | A moved deadline must name the previous offset. About half of the timed reads of version 7 use logical time. | They are stricter. Both kinds of read are compared exactly. |
+| `payment_goes_from_authorization_to_refund_and_settlement`, `test_payment_service.py` | They raise an authorization, and settle from a close. | They are as strict. A settlement is still rejected once and paid once, now also after a repetition, and the final balance is the same. |
+| `only_a_sustained_rate_of_entries_makes_a_node_busy` | It follows the new rule in `huge_pages.rs`. | It is as strict. The fourth case went with the minimum size of the heap. |
+| `expiry_of_many_holds_of_a_closed_account*` | The holds have seven timeouts. | It is as strict. Its lower bound shows that the batch is full. |
+| The reproductions of 7f9b254b | Four find the first file with a key, one opens its ledger, and one places leaders in both racks. One expects a payment without its secret parties. The eighth changes only a link. | They are as strict. The four no longer assert that only one file has the key, and the restricted stream must still contain no secret. |
+| `call_queue.rs`, `sweep.rs`, `entry_sharing.rs`, `flapping.rs`, the slowness tests, the planner's tests | They follow new interfaces and constants. | They are as strict. |
+| The mutations, `#[ignore]` | Two mutations and two expected failures are new. | No mutation was removed, and no existing test is newly ignored. |
+
+### The safe time of a wiped group
+
+**5ace0b96 widened a window that 0.6.0 had closed.** In 0.6.0, a solo group answered a probe with no more than the time of its first record on one copy. With that commit, a wiped group without a tail passes it, or answers for its learner.
+
+1. In a rack cut, credits are paid on tails in the survivor's rack.
+2. The peer's node returns on another disk that lacks space. The probe passes, and the partners trim those credits.
+3. The survivor's rack is lost, and the peer's original disk returns.
+
+The repair is then incomplete, and reports a remainder. In 0.6.0 it was complete, as X20 requires. The commit also passes a learner with a log that is behind the leader's compaction, although a forced recovery can keep a learner.
+The learner needs the space of just those records, so no guard keeps both. Reverting that commit's changes to `safe_time.rs` and `partial_catch_up.rs` restores X20, and such a disk then waits for space, as in 0.6.0.
+
+[The earlier rule for a rebuild](../ledger/rebuild-stops-nothing.md#where-features-meet) has a window of the same kind, which needs the loss of the survivor and of a holder in the other rack.
+
+### What was not read
+
+The reader read the changed lines of the existing tests in `crates/`, of their inline test modules, of the simulator's tests and checker, of the mutations and the reproductions, and of the history checker's `check*.py`, `run.py` and `copy_episodes.py`.
+It did not read the history checker's `load.py`, `mutate.py` and `bypass_episodes.py`, the simulator's network and links, the measurement scripts, test files that only gained lines, or new files beyond the exemptions above.
+So it did not compare `restore.py` with the code that moved there. It read the product's code only where a verdict needed it.
