@@ -59,6 +59,17 @@ The host's speed varied more between two runs than most of these gain. Where no 
 | The calls of one client in an iteration share a batch, and so do all unary calls | At 1,300 calls/s per connection each came alone, so nothing was prefetched. | Not timed |
 | The Rust client batches an eighth of its calls in flight, for up to 4 ms | It sent a message per call however slow the node was, for 33 µs of its own and up to 40 of the node's `client` thread. | Not timed |
 
+Two runs of `transfers-full-rate --duration-s 29` on the disk have all these changes. **Both miss every target.**
+
+| Commit | Steal (%) | Healthy p50, p99 | On one copy | In the catch-up | Failed calls, of 4.75 million | Unknown | Paired after (s) | Node and client CPU (µs) |
+|---|---|---|---|---|---|---|---|---|
+| 25764185 | 0.4 | 51, 308 | 98, 315 | 77, timeout | 35,204 | 1 | 16 | 105, 28 |
+| Shortly after ec779a84 | 11 | 60, 350 | 116, 250 | 95, timeout | 96,510 | 5 | 17 | 100, 25 |
+
+The client had taken 33 to 35 µs before its batches. In the second run, the outboxes filled during the catch-up, `OUTBOX_FULL` was the most frequent error, and the credits' p99 was up to 24 s.
+**The healthy phase is not explained:** on tmpfs, its p50 and p99 are 5 to 8 and 15 to 30. On the disk, an append spends 70 ms at the node on average, of which the replication takes 13 and a flush 1.
+Calls that wait for the disk read of a balance are the first suspect.
+
 Unary calls still have a task each. Their healthy and one-copy p99 already met the target, and the catch-up's comes from the survivors' shards.
 
 ## The three clients

@@ -43,21 +43,15 @@ Not run at full size: the floor, a real partition, a rack's power loss, leaders 
 That comparison is in [the commit path](../node/commit-path.md#the-commit-path-of-070). Thread pinning, a fifth of the first gain, needs eight CPUs.
 [The regression of saturated transfers](../storage/bytes-of-a-transfer.md) is removed: a call writes 2,500 bytes instead of 6,500, with smaller entries and [parity in the WAL](../storage/wal-parity.md). CPU time is now the limit.
 
-Two runs of 21d3e5c7 through their faults, on a quiet machine and without a violation, miss every target. The first of each had much stolen CPU time.
+[Through a rack cut](../node/transfers-through-a-cut.md), on a quiet machine and without profile-guided optimization:
 
-| Workload | p99 healthy | On one copy | In the catch-up | Failed calls |
-|---|---|---|---|---|
-| `transfers-full-rate` | 264, 298 | Timeouts | Timeouts, for 30 s | 1.9 and 0.9 million, of about 7.4 |
-| `authorizations-rack-cut` | 22, 46 | 106, 126 | 187, 156 | 1,345, 0 |
-
-Three alternating runs of the first 28 s of `transfers-full-rate`, with equal profiles, show that 0.6.0 fails there too. The healthy phase has improved, and the catch-up is worse.
-
-| Commit | Healthy p50, p99 | Failed calls, of 4.6 million | Those with an unknown outcome | Paired after | Bytes per call |
+| Workload | p99 healthy | On one copy | In the catch-up | Failed calls | What stands in the way |
 |---|---|---|---|---|---|
-| 0.6.0 | 23 to 27, 176 to 211 | 294,000, 157,000, 135,000 | 4,684, 20, 38 | 9 to 12 s | About 4,000 |
-| 5e7468b6 | 18 to 21, 116 to 159 | 272,000, 343,000, 176,000 | 36,000, 170,000, 23,000 | 11 to 14 s | About 5,100 |
+| `transfers-full-rate`, one run | 308 | 315 | Timeouts | 0.7%, and 1 unknown. 0.6.0 had 3 to 6%. | A survivor's thread has 49 µs per call, and needs about that. The healthy p99 is 15 to 30 on tmpfs, and not explained. The targets are 10, 20, 20 and none. |
+| `authorizations-rack-cut`, at f531ad97 | 6.1 to 6.8 | 8.6 to 14 | 15 to 27 | None | The survivors' threads are full in the catch-up. 0.6.0 is no faster. The target is 10. |
+| The same with 50,000 unary calls/s, one later run | 5.6 | 6.4 | 16 | None | The same |
 
-The changes to unary calls and to the Rust client are not built, and the README's table is that of 0.6.0.
+Python and Java take 1.5 and 2.4 times the CPU time of Rust for a transfer. The README's table is that of 0.6.0.
 
 ## 80 TB and the ledger
 
