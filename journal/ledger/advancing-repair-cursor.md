@@ -49,16 +49,9 @@ In the others a full follower frees nothing. One had a large WAL, and passes sin
 These seeds ran before the last two rows. `retention_frees_two_disks_that_filled_in_turn` passed 96 of 96.
 With all rows, none of 400 new seeds each of `--slow-nodes`, `--ledgers`, `--backup` and `--transfers` failed, which is too few to show a lower rate.
 
-| Feature | The steps of a learner |
-|---|---|
-| A failover | There is no second replica. A restarted leader passes no probe until the learner has answered. |
-| One copy with a tail | With a tail in the other rack, the group passes as before. |
-| A move or rebuild | A move keeps its peer, whose log counts as before. |
-| A forced recovery and its repair | A recovery that keeps the learner finds the records after its log. Only random seeds check that. If the replaced disk returns after the loss of the survivor, the repair can be incomplete. |
-| Backup and restore | A backup's cursor starts no step for a learner. |
-| Retention, a full disk | They are the subject. |
-| Access lists, a wrong clock | Neither enters the decision. |
-| The rolling upgrade | No format changes. |
+**The first fix (5ace0b96) is reverted.** A second reader found that it widens a window of 0.6.0: if the replaced disk returns after the loss of the survivor, the partners have trimmed what its repair needs.
+The gain and that promise need the same records. So such a group waits for space again, or for the deletion of the cursor, and the seed counts above include the reverted fix.
+`wiped_small_replica_catches_up_although_no_holder_has_space_for_its_tail` is an expected failure.
 
 ## Cost
 

@@ -9,10 +9,8 @@ use std::time::Duration;
 use twinlog_consensus::{CommitMode, LogIndex, MonotonicTime, Replica, ReplicaId};
 use twinlog_state_machine::Cursor;
 
-use crate::calls::ReplicationState;
 use crate::context::ShardContext;
 use crate::group::Group;
-use crate::policy::failure::FailureCause;
 
 /// The most bytes that the peer gets ahead of the cursor and of retention. It keeps them if the cursor's consumer has stopped.
 const MAX_STEP_BYTES: u64 = 64 << 20;
@@ -53,43 +51,6 @@ fn can_borrow_space(context: &ShardContext, follower: ReplicaId) -> bool {
 }
 
 impl Group {
-    /// Returns whether this replica leads alone, and its peer's node runs on another disk.
-    pub(in crate::group) fn has_wiped_peer(&self, context: &ShardContext) -> bool {
-        let find_failure = |peer| context.peers.get_failure(peer);
-        self.is_rebuilding()
-            && self
-                .replica
-                .get_peer()
-                .and_then(find_failure)
-                .is_some_and(|peer| peer.cause == FailureCause::ReplacedDisk)
-    }
-
-    /// Returns the index up to which a forced recovery would find the log on the other replica. After a wipe that is the
-    /// learner, whose log is unknown while it resynchronizes.
-    pub(in crate::group) fn find_step_base(&self, context: &ShardContext) -> Option<LogIndex> {
-        if !self.has_wiped_peer(context) {
-            return Some(self.replica.get_two_copy_index());
-        }
-        let progress = self.replica.get_follower_progress(self.replica.get_learner()?)?;
-        Some(progress.durable_index.min(self.replica.get_commit_index()))
-    }
-
-    /// Returns the first offset that a replica with the log up to `index` may lack.
-    pub(in crate::group) fn get_offset_after(&self, context: &ShardContext, index: LogIndex) -> u64 {
-        let state = ReplicationState { two_copy_index: index, ..self.get_replication_state(context) };
-        state.get_two_copy_offset(context.get_log(self.id))
-    }
-
-    fn get_step_offset(&self, context: &ShardContext) -> u64 {
-        self.get_offset_after(context, self.find_step_base(context).unwrap_or_default())
-    }
-
-    /// Returns whether the cursors advance with the log of `follower`.
-    fn is_stepping_follower(&self, context: &ShardContext, follower: ReplicaId) -> bool {
-        let is_wiped = self.has_wiped_peer(context);
-        Some(follower) == if is_wiped { self.replica.get_learner() } else { self.replica.get_peer() }
-    }
-
     /// Starts, continues or ends the step of `follower`, whose next entry has `next_index`.
     pub(super) fn advance_step(
         &mut self,
@@ -97,7 +58,7 @@ impl Group {
         follower: ReplicaId,
         next_index: LogIndex,
     ) -> StepState {
-        if !self.has_failed_transfer(context, follower) {
+        if !self.has_failed_transfer(follower) {
             return StepState::Inactive;
         }
         let (log, now, sent_index) = (context.get_log(self.id), context.now.monotonic, next_index.get_previous());
@@ -150,7 +111,7 @@ impl Group {
         next_index: LogIndex,
     ) {
         let replicated_index = self.replica.get_replicated_index();
-        if (self.has_failed_transfer(context, follower) || self.limits_repair_cursors_from_memory(context, follower))
+        if (self.has_failed_transfer(follower) || self.limits_repair_cursors_from_memory(context, follower))
             && self.replica.get_two_copy_index() < replicated_index
             && replicated_index.get_next() >= next_index
             && self.find_waiting_cursor(context).is_some()
@@ -161,10 +122,10 @@ impl Group {
         }
     }
 
-    /// Returns whether the cursors of a solo leader follow `follower`, and its last transfer has failed.
-    fn has_failed_transfer(&self, context: &ShardContext, follower: ReplicaId) -> bool {
+    /// Returns whether `follower` is the peer of a solo leader, and its last transfer has failed.
+    fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
         self.streams.has_failed_transfer(follower)
-            && self.is_stepping_follower(context, follower)
+            && self.replica.get_peer() == Some(follower)
             && matches!(self.replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo))
     }
 
@@ -172,10 +133,10 @@ impl Group {
     /// failed. None is offered for a backlog in the memtable, so one round of entries is then a step.
     fn limits_repair_cursors_from_memory(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         self.find_repair_offset().is_some()
-            && self.is_stepping_follower(context, follower)
+            && self.replica.get_peer() == Some(follower)
             && self.replica.get_commit_mode() == Some(CommitMode::Solo)
             && !self.streams.has_failed_transfer(follower)
-            && self.get_step_offset(context) < context.get_log(self.id).get_state().get_next_offset()
+            && self.get_two_copy_offset(context) < context.get_log(self.id).get_state().get_next_offset()
             && self.is_limiting_repair_cursors(context)
     }
 
@@ -190,7 +151,7 @@ impl Group {
         let log = context.get_log(self.id);
         if self.limits_repair_cursors_from_memory(context, follower) && next_index > log.get_checkpoint_index() {
             let sent_offset = log.get_end_offset_at(next_index.get_previous().min(log.get_applied_index()));
-            return sent_offset <= self.get_step_offset(context) && can_borrow_space(context, follower);
+            return sent_offset <= self.get_two_copy_offset(context) && can_borrow_space(context, follower);
         }
         let cursor = log.get_state().get_cursors().find_lowest_holding_cursor();
         cursor.is_some_and(|(name, _)| name == Cursor::REPAIR_NAME)
@@ -202,13 +163,11 @@ impl Group {
         let state = context.get_log(self.id).get_state();
         let (name, offset) = state.get_cursors().find_lowest_holding_cursor()?;
         if name == Cursor::REPAIR_NAME {
-            let awaited_offset = self.get_step_offset(context);
+            let awaited_offset = self.get_two_copy_offset(context);
             return self.is_limiting_repair_cursors(context).then_some(WaitingCursor { offset, awaited_offset });
         }
         // Inside a segment, `two_copy_offset` is only a lower bound. A backup reads by index, and so passes it.
-        let is_waiting = !self.has_wiped_peer(context)
-            && offset >= self.get_two_copy_offset(context)
-            && offset < state.get_next_offset();
+        let is_waiting = offset >= self.get_two_copy_offset(context) && offset < state.get_next_offset();
         is_waiting.then_some(WaitingCursor { offset, awaited_offset: offset })
     }
 }

@@ -48,10 +48,7 @@ impl Group {
             return None;
         }
         let offset = self.find_exposed_offset(context)?;
-        if offset >= context.get_log(self.id).get_state().get_next_offset()
-            || !state.has_ledger()
-            || self.needs_whole_snapshot_after_wipe(context)
-        {
+        if offset >= context.get_log(self.id).get_state().get_next_offset() || !state.has_ledger() {
             return Some(u64::MAX);
         }
         match self.find_exposed_record(context)? {
@@ -68,22 +65,13 @@ impl Group {
                 && (self.streams.has_failed_transfer(follower) || context.peers.is_disk_full(follower))
         };
         let mut followers = self.replica.get_peer().into_iter().chain(self.replica.get_learner());
-        let index = self.find_step_base(context).filter(|_| self.is_solo() && followers.any(lacks_space))?;
-        Some(self.get_offset_after(context, index))
-    }
-
-    /// Returns whether the peer's disk was replaced, and its successor has no log that entries can continue. The loss of this
-    /// replica then takes more than any cursor keeps, and only trims can make the snapshot fit.
-    fn needs_whole_snapshot_after_wipe(&self, context: &ShardContext) -> bool {
-        let first_index = context.get_log(self.id).get_first_sendable_index();
-        let is_unusable = |index: LogIndex| index == LogIndex(0) || index.get_next() < first_index;
-        self.has_wiped_peer(context) && self.find_step_base(context).is_some_and(is_unusable)
+        (self.is_solo() && followers.any(lacks_space)).then(|| self.get_two_copy_offset(context))
     }
 
     /// Returns the node's note of the first record on one copy, unless that is outdated.
     fn find_exposed_record<'a>(&self, context: &'a ShardContext) -> Option<&'a ExposedRecord> {
         let record = context.channels.get_repair_cursors().get_exposed_record(self.id)?;
-        let current = (self.replica.get_epoch().term, self.find_step_base(context)?);
+        let current = (self.replica.get_epoch().term, self.replica.get_two_copy_index());
         ((record.term, record.previous_index) == current).then_some(record)
     }
 
@@ -93,9 +81,8 @@ impl Group {
         let exists = |offset: &u64| has_ledger && *offset < context.get_log(self.id).get_state().get_next_offset();
         if self.find_exposed_offset(context).filter(exists).is_none() {
             context.channels.get_repair_cursors_mut().set_exposed_record(self.id, None);
-        } else if self.find_exposed_record(context).is_none()
-            && let Some(previous_index) = self.find_step_base(context)
-        {
+        } else if self.find_exposed_record(context).is_none() {
+            let previous_index = self.get_replication_state(context).two_copy_index;
             // An earlier record of the same segment may be the first that a replica cannot read.
             let is_intact = self.get_replication_state(context).first_corrupt_offset.is_none()
                 && context.get_log(self.id).get_first_sendable_index() <= previous_index.get_next();
