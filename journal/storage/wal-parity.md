@@ -37,6 +37,9 @@ An earlier estimate had bounded the gain by the rate of payments on tmpfs, and d
 **So a striped file is weaker against several bad pages within 36 KiB.** Such a loss is reported as before, and the peer refills the replica. The test of the last row still passes because its flushes are small.
 The user's nodes, with 250 to 500 writes/s, keep two copies except in a catch-up. All other tests of `wal_copies.rs` and `wal_end.rs` have a counterpart in `wal_stripes.rs`.
 
+**So parity is off by default.** It was meant to survive every corruption that two copies survive in the tests, and a striped file does not survive the last row. `storage.wal_parity` turns it on for a dense node whose disk limits it.
+The measurements of busy nodes from c6c080f2 until this change had it on.
+
 ## Gain
 
 By itself, at `transfers-full-rate --rate 400000 --duration-s 8` on a quiet machine, with a switch in one binary:

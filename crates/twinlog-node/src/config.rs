@@ -125,6 +125,9 @@ pub struct StorageSettings {
     /// For fault tests: a few megabytes then cause checkpoints, merges, WAL recycling and chunked transfers.
     /// It is off because it multiplies the file operations.
     pub small_files: bool,
+    /// Gives the large flushes of a busy node parity instead of a second copy, which saves a quarter of its written bytes. It is off
+    /// because two corrupt pages of a stripe then lose records. Turn it on if the disk limits the rate (journal/storage/wal-parity.md).
+    pub wal_parity: bool,
 }
 
 impl StorageSettings {
@@ -132,11 +135,12 @@ impl StorageSettings {
     pub fn create_storage_config(&self, plan: MemoryPlan) -> StorageConfig {
         let mut config = StorageConfig { memory_budget_bytes: plan.storage_bytes, ..StorageConfig::default() };
         config.key_filter_bytes = Some(config.get_key_filter_bytes() + plan.extra_filter_bytes);
+        config.min_striped_flush_bytes = self.wal_parity.then_some(if self.small_files { 384 } else { 6 << 10 });
         if self.small_files {
             (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
             (config.unmerged_segment_count, config.small_run_merge_count, config.min_base_segment_count) = (0, 4, 8);
             (config.min_wal_file_bytes, config.max_wal_file_bytes) = (32 << 10, 128 << 10);
-            (config.transfer_chunk_bytes, config.min_striped_flush_bytes) = (16 << 10, 384);
+            config.transfer_chunk_bytes = 16 << 10;
             config.move_delay = Duration::from_millis(200);
         }
         for (setting, field) in [

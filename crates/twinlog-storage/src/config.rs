@@ -13,8 +13,8 @@ pub struct StorageConfig {
     /// budget if that is less. A file takes twice its limit, which is the size of one copy if it is mirrored.
     pub min_wal_file_bytes: u64,
     pub max_wal_file_bytes: u64,
-    /// From this mean size of a flush, the next WAL file has parity instead of a second copy of each page.
-    pub min_striped_flush_bytes: u64,
+    /// From this mean size of a flush, the next WAL file has parity instead of a second copy of each page. With `None`, no file has.
+    pub min_striped_flush_bytes: Option<u64>,
     /// The size up to which a group's segments are merged.
     pub segment_bytes: u64,
     /// The unit of checksums and reads within a segment.
@@ -66,7 +66,7 @@ impl Default for StorageConfig {
             checkpoint_bytes: 64 << 20,
             min_wal_file_bytes: 256 << 10,
             max_wal_file_bytes: 8 << 20,
-            min_striped_flush_bytes: 6 << 10,
+            min_striped_flush_bytes: None,
             segment_bytes: 16 << 20,
             block_bytes: 8 << 10,
             index_page_bytes: 4 << 10,
@@ -165,7 +165,7 @@ impl StorageConfig {
             ("checkpoint_bytes", self.checkpoint_bytes, 1 << 10, 1 << 30),
             ("min_wal_file_bytes", self.min_wal_file_bytes, 4 << 10, 1 << 30),
             ("max_wal_file_bytes", self.max_wal_file_bytes, self.min_wal_file_bytes, 1 << 30),
-            ("min_striped_flush_bytes", self.min_striped_flush_bytes, 0, 1 << 30),
+            ("min_striped_flush_bytes", self.min_striped_flush_bytes.unwrap_or(0), 0, 1 << 30),
             ("segment_bytes", self.segment_bytes, 1 << 10, 256 << 20),
             ("block_bytes", self.block_bytes, 64, 1 << 20),
             ("index_page_bytes", self.index_page_bytes, 256, 32 << 10),

@@ -145,7 +145,7 @@ pub fn run_slow_node_seed(seed: u64) -> Result<RunSummary, Violation> {
 /// have transfers too.
 pub fn run_striped_wal_seed(seed: u64) -> Result<RunSummary, Violation> {
     let edit_config = |config: &mut SimulationConfig| {
-        config.storage.min_striped_flush_bytes = 200;
+        config.storage.min_striped_flush_bytes = Some(200);
         config.storage.max_wal_file_bytes = config.storage.max_wal_file_bytes.max(16 << 10);
         if config.seed % 2 == 1 {
             config.draw_transfer_load();

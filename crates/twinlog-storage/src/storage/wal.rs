@@ -306,7 +306,7 @@ impl Wal {
     /// Returns the encoding for a file that starts with a flush of `byte_count` bytes. A striped flush starts at a page, so
     /// small ones would fill the file with padding.
     fn select_encoding(&mut self, context: &Context, byte_count: u64, is_space_short: bool) -> FileEncoding {
-        let min_bytes = context.disk.config.min_striped_flush_bytes;
+        let Some(min_bytes) = context.disk.config.min_striped_flush_bytes else { return FileEncoding::Mirrored };
         // A single large flush says little about the next ones.
         let total_bytes = self.mean_flush_bytes * (FLUSH_SMOOTHING_DIVISOR - 1) + byte_count.min(4 * min_bytes);
         self.mean_flush_bytes = total_bytes / FLUSH_SMOOTHING_DIVISOR;

@@ -751,7 +751,7 @@ fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_sectors() {
 
 #[test]
 fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_stripes() {
-    let config = StorageConfig { min_striped_flush_bytes: 0, ..create_config_with_one_segment() };
+    let config = StorageConfig { min_striped_flush_bytes: Some(0), ..create_config_with_one_segment() };
     let mut pair = NodePair::new(10, config);
     pair.transfer_snapshot();
     let entry = pair.log.push_records(&[(format_key(10), Some(format_value(GROUP, 10).repeat(400)))], None);

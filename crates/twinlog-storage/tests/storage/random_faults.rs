@@ -672,7 +672,7 @@ fn random_faults_lose_nothing() {
 fn random_faults_lose_nothing_with_striped_wal_files() {
     // About every second file is striped.
     CONFIG.set(StorageConfig {
-        min_striped_flush_bytes: 150,
+        min_striped_flush_bytes: Some(150),
         max_wal_file_bytes: 32 << 10,
         ..StorageConfig::new_for_simulation()
     });

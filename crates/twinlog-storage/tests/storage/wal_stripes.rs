@@ -27,7 +27,7 @@ fn open_new_node(disk: &SimulatedFileSystem, config: StorageConfig, version: Clu
 
 /// Returns a node whose files are all striped.
 fn open_striped_node(disk: &SimulatedFileSystem, min_wal_file_bytes: u64) -> (TestNode, ModelLog) {
-    let config = StorageConfig { min_wal_file_bytes, min_striped_flush_bytes: 0, ..StorageConfig::default() };
+    let config = StorageConfig { min_wal_file_bytes, min_striped_flush_bytes: Some(0), ..StorageConfig::default() };
     open_new_node(disk, config, ClusterVersion::NEWEST)
 }
 
@@ -68,12 +68,23 @@ fn measure_amplification(node: &mut TestNode, log: &mut ModelLog, length: usize)
 }
 
 #[test]
+fn large_flushes_keep_two_copies_by_default() {
+    let disk = SimulatedFileSystem::default();
+    let config =
+        StorageConfig { min_wal_file_bytes: 64 << 10, max_wal_file_bytes: 128 << 10, ..StorageConfig::default() };
+    let (mut node, mut log) = open_new_node(&disk, config, ClusterVersion::V7);
+    let amplification = measure_amplification(&mut node, &mut log, 30_000);
+    assert!(amplification >= 2.0, "the WAL writes {amplification} bytes for each byte");
+}
+
+#[test]
 fn only_large_flushes_of_version_7_are_striped_and_recycled_files_change_their_encoding() {
     let disk = SimulatedFileSystem::default();
     let config = StorageConfig {
         min_wal_file_bytes: 64 << 10,
         max_wal_file_bytes: 128 << 10,
         checkpoint_bytes: 256 << 10,
+        min_striped_flush_bytes: Some(6 << 10),
         ..StorageConfig::default()
     };
     let (mut node, mut log) = open_new_node(&disk, config, ClusterVersion::V6);
@@ -160,7 +171,7 @@ fn lost_write_of_a_sector_or_a_page_costs_no_entry_also_where_a_torn_frame_was()
         last_pages.for_each(|sector| revert_sector(&mut image, &previous_image, sector));
 
         let disk = create_disk(image);
-        let config = StorageConfig { min_wal_file_bytes, min_striped_flush_bytes: 0, ..StorageConfig::default() };
+        let config = StorageConfig { min_wal_file_bytes, min_striped_flush_bytes: Some(0), ..StorageConfig::default() };
         let mut node = TestNode::open_with_config(&disk, config, 0);
         assert_eq!(node.get_last_index(GROUP), log.get_last_index());
         node.run_for(Duration::from_secs(2));
@@ -209,7 +220,7 @@ fn no_crash_or_power_loss_looks_like_corruption_while_the_encoding_changes() {
         let create_config = |min_striped_flush_bytes| StorageConfig {
             checkpoint_bytes: 64 << 10,
             max_wal_file_bytes: 64 << 10,
-            min_striped_flush_bytes,
+            min_striped_flush_bytes: Some(min_striped_flush_bytes),
             ..StorageConfig::new_for_simulation()
         };
         let (_, mut log) = open_new_node(&disk, create_config(0), ClusterVersion::NEWEST);
@@ -248,7 +259,7 @@ fn padding_of_small_flushes_counts_against_the_free_space_while_no_background_jo
     disk.set_capacity(Some(4 * MIN_FREE_BYTES));
     let config = StorageConfig {
         min_free_disk_bytes: MIN_FREE_BYTES,
-        min_striped_flush_bytes: 0,
+        min_striped_flush_bytes: Some(0),
         min_wal_file_bytes: 16 << 10,
         ..StorageConfig::default()
     };
