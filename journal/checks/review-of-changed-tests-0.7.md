@@ -137,7 +137,7 @@ and the empty node read version 5 of the metadata in its first poll. So the asse
 
 ## The third series of changes
 
-A model that wrote none of the changes read those since f531ad97, and ran no test. [The second series, restored](#the-second-series-restored) is as that table says, except for the consumer's start.
+A model that wrote none of the changes read those from f531ad97 to 4ba95ad2, and ran no test. [The second series, restored](#the-second-series-restored) is as that table says, except for the consumer's start.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -149,9 +149,10 @@ A model that wrote none of the changes read those since f531ad97, and ran no tes
 | History checker: holds | A moved hold may lack `previous_offset`. A statement's line after the end of a hold must only differ from the credit's reference. | **Slightly weaker** than when these checks were added. Require the link unless a node runs 0.6.0, and compare the line with the hold's own reference and payer. |
 | History checker: backup | It skips rows of the kind `recovery`, and accepts "in the future" after any clock step. | **Slightly weaker.** Require a forced recovery of that group, and a clock that is behind at that time. |
 | History checker: restore | It may fail while faults strike the new cluster. | It is as strict. One repetition without faults must succeed. |
+| The tests with `storage.small_files` | Since 4ba95ad2, that setting no longer stripes the WAL. | They are as strict as at f531ad97, but no test with real processes covers parity now, not even the episode `wal_pages`. Let the history checker draw `storage.wal_parity`. |
 | `call_does_not_wait_at_a_low_rate_or_with_none_in_flight` | The low rate is 1 call per ms with 12 in flight, instead of 3 with 24. | **Slightly weaker**, on purpose: calls to a slow node now wait, which two new tests state. The limit of 16 calls is tested on the formula. |
 | `deletion_of_an_archive_frees_a_full_disk_and_keeps_other_archives` | It fills the disk twice, because a full node shrinks its WAL. | It is as strict. It still asserts a full disk before the deletion. |
-| `new_wal_file_takes_at_most_an_eighth_of_the_memory_budget` | Its entries are half as large, and the file is half as large. | It is as strict for a striped file. No test bounds a mirrored file now. |
+| `new_wal_file_takes_at_most_an_eighth_of_the_memory_budget` | Its entries are half as large, and the file is half as large. | It is stricter. The same bytes are written, and both copies together must fit into the eighth. |
 | The scheduler's tests, `wal_copies.rs`, `random_faults.rs`, `sectors.rs` | A new class shifts the indexes, and a step has `extra_bytes`. | They are as strict. Bounds and seeds are the same, and parity has its own tests. |
 | `hang_of_a_leading_node_stays_within_its_bounds` | Each of six seeds must stay within 180 ms. | It is stricter. Two of five could take 230 ms. |
 | `follower_without_space_waits_for_neither_maintenance_nor_the_pause_between_offers`, the pacer's tests | The pairing has its 7 s again, and the case of 4 ms noise is back. | They are restored. |
@@ -161,7 +162,7 @@ A model that wrote none of the changes read those since f531ad97, and ran no tes
 | `expiry_of_many_holds_of_a_closed_account*` | The holds have seven timeouts. | It is as strict. Its lower bound shows that the batch is full. |
 | The reproductions of 7f9b254b | Four find the first file with a key, one opens its ledger, and one places leaders in both racks. One expects a payment without its secret parties. The eighth changes only a link. | They are as strict. The four no longer assert that only one file has the key, and the restricted stream must still contain no secret. |
 | `call_queue.rs`, `sweep.rs`, `entry_sharing.rs`, `flapping.rs`, the slowness tests, the planner's tests | They follow new interfaces and constants. | They are as strict. |
-| The mutations, `#[ignore]` | Two mutations and two expected failures are new. | No mutation was removed, and no existing test is newly ignored. |
+| The mutations, `#[ignore]` | Two mutations and three expected failures are new. | No mutation was removed, and no test of f531ad97 is newly ignored. |
 
 ### The safe time of a wiped group
 
@@ -172,7 +173,7 @@ A model that wrote none of the changes read those since f531ad97, and ran no tes
 3. The survivor's rack is lost, and the peer's original disk returns.
 
 The repair is then incomplete, and reports a remainder. In 0.6.0 it was complete, as X20 requires. The commit also passes a learner with a log that is behind the leader's compaction, although a forced recovery can keep a learner.
-The learner needs the space of just those records, so no guard keeps both. Reverting that commit's changes to `safe_time.rs` and `partial_catch_up.rs` restores X20, and such a disk then waits for space, as in 0.6.0.
+The learner needs the space of just those records, so no guard keeps both. 2e7601fb has reverted that commit's changes to `safe_time.rs` and `partial_catch_up.rs`. Such a disk waits for space again, as in 0.6.0, and the commit's test is an expected failure.
 
 [The earlier rule for a rebuild](../ledger/rebuild-stops-nothing.md#where-features-meet) has a window of the same kind, which needs the loss of the survivor and of a holder in the other rack.
 
