@@ -130,7 +130,7 @@ No run lost an acknowledged write, applied one twice, read a stale value or chan
 
 | Found in the product | Result |
 |---|---|
-| After a forced recovery, a trim interrupted the backup's new series, and `backup compact` dropped 99 committed records from the archive's index, so that statements across them fail. | [Partly fixed](../bugs/backup/archive-drops-records-of-interrupted-series.md) in d77e0fd5. The case of this run still has the gap, an expected failure and a known issue. |
+| After a forced recovery, a trim interrupted the backup's new series, and `backup compact` dropped 99 committed records from the archive's index, so that statements across them fail. | [Fixed](../bugs/backup/archive-drops-records-of-interrupted-series.md). The run was not repeated, but its backup has no gap once a file names the indexes of its marks. |
 | `transfer-file` paid 1.00 for the row `2,bank,bob,1,250.00,`, because it ignored a surplus empty cell. | Fixed in ebbea39b, with three weaknesses of the batch's record: a concurrent run reported that nothing was paid, a forced recovery could lose the record, and a raised window could admit a second payment. The last two were found by reading. |
 | The statement's line for the remainder of a rejected credit named a payee that the account had not paid. | Fixed in 752c7b9d |
 | The capture of a hold that was opened from a rejected credit had the reference and the payer of that credit. | Fixed in 2dc1d716 |

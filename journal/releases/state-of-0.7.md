@@ -59,7 +59,7 @@ Python and Java take 1.5 and 2.4 times the CPU time of Rust for a transfer. The 
 |---|---|
 | [Scans](../storage/scan-index.md) | They no longer grow with the history. The index costs 12% of the saturated rate on large groups, against a budget of 3%. |
 | [Divided backup and restore](../ledger/divided-backup.md) | One process restores 221 MB/s to 8 nodes on one disk. On separate virtual machines, 16 processes back up 89 and restore 60 MB/s each, against 200, at 89% and 79% of linear. No restore under kills was compared at 5 GB per node. |
-| [The archive](../ledger/archive.md) | A statement reads under 0.01%. [One gap after a forced recovery](../bugs/backup/archive-drops-records-of-interrupted-series.md) is open. |
+| [The archive](../ledger/archive.md) | A statement reads under 0.01%. [The gap after a forced recovery](../bugs/backup/archive-drops-records-of-interrupted-series.md) is fixed. Its entry has an unreproduced case of lost records that stay, and the simulator still accepts any gap in a trimmed range. |
 | [Placement](../cluster/rebalance-by-size.md) | By size and by write rate |
 | Ledgers, account rules, a payment's identity, card holds | Built in all interfaces. They add 7% to a transfer's instructions, against a budget of 5%. An entry is parsed about ten times. |
 | [The day's close](../ledger/days-close.md) | Built in all interfaces. One reader undoes 280,000 transfers/s, so at full load a close takes about half as long as it is late. |

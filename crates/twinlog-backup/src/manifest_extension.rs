@@ -48,6 +48,27 @@ pub(crate) struct ManifestExtension {
     /// The last corrupt log file that a copier has skipped.
     #[prost(message, optional, tag = "11")]
     pub skipped_file: Option<SkippedFile>,
+    /// By group with several series. A leader can report an index only after the start of a series, so every later file
+    /// has these, unlike `first_lost_indexes`.
+    #[prost(btree_map = "uint32, message", tag = "12")]
+    pub recovery_indexes: BTreeMap<u32, RecoveryIndexes>,
+}
+
+/// What the leaders of a group have reported of its forced recoveries.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct RecoveryIndexes {
+    /// By generation.
+    #[prost(btree_map = "uint64, uint64", tag = "1")]
+    pub first_lost_indexes: BTreeMap<u64, u64>,
+}
+
+impl RecoveryIndexes {
+    /// Returns the first index that the recoveries after `old_generation` and up to `generation` have lost, unless that of
+    /// `generation` is unknown.
+    pub fn find_first_lost_index(&self, old_generation: u64, generation: u64) -> Option<u64> {
+        let indexes = self.first_lost_indexes.range(..=generation).filter(|(other, _)| **other > old_generation);
+        indexes.map(|(_, index)| *index).min().filter(|_| self.first_lost_indexes.contains_key(&generation))
+    }
 }
 
 /// A log file that can have later snapshots than the files after it, until its groups are copied again.

@@ -56,10 +56,8 @@ impl Backup {
         progress: ProgressCallback<'_>,
     ) -> Result<()> {
         let (latest_state, _) = chain.load_state(None).await?;
-        let load_group = |group| {
-            let series = latest_state.manifest.get_group(group).map_or(&[][..], |stored| &stored.series);
-            GroupCompactor::load_state(context.clone(), GroupArchive::new(self, group), series)
-        };
+        let load_group =
+            |group| GroupCompactor::load_state(context.clone(), GroupArchive::new(self, group), &latest_state.manifest);
         let mut compactors: Vec<_> =
             stream::iter(groups.clone()).map(load_group).buffered(CONCURRENT_INDEX_COUNT).try_collect().await?;
         let mut reader = LogReader { chain, groups, compactors: &mut compactors };

@@ -18,6 +18,7 @@ use super::index::{Bounds, Extent, ExtentSource, GroupArchive, GroupIndex, Posit
 use crate::chain::run_computation;
 use crate::item::{Item, Payload};
 use crate::manifest::{Manifest, Series};
+use crate::manifest_extension::RecoveryIndexes;
 
 /// The entries of a group stay in memory up to this size.
 const MAX_SPOOLED_BYTES: usize = 256 << 10;
@@ -84,12 +85,21 @@ pub(super) struct GroupCompactor {
     has_sparse_append: bool,
     /// As the last log file has them, without placeholders.
     stored_series: Vec<Series>,
-    /// Set at the first entry that is too recent.
+    /// As the last log file has them.
+    recovery_indexes: RecoveryIndexes,
+    /// Set at the first entry that is too recent, or at a series of which it is not known yet what it replaces.
     is_stopped: bool,
 }
 
 impl GroupCompactor {
-    pub async fn load_state(context: Arc<CompactionContext>, archive: GroupArchive, series: &[Series]) -> Result<Self> {
+    pub async fn load_state(
+        context: Arc<CompactionContext>,
+        archive: GroupArchive,
+        last_manifest: &Manifest,
+    ) -> Result<Self> {
+        let series = last_manifest.get_group(archive.group).map_or(&[][..], |stored| &stored.series);
+        let recovery_indexes =
+            last_manifest.extension.recovery_indexes.get(&archive.group).cloned().unwrap_or_default();
         let mut index = archive.load_index().await?;
         index.create_page();
         let progress = index.progress;
@@ -103,6 +113,7 @@ impl GroupCompactor {
             day: None,
             has_sparse_append: false,
             stored_series: series.iter().copied().filter(|series| !series.is_placeholder()).collect(),
+            recovery_indexes,
             is_stopped: false,
         })
     }
@@ -126,7 +137,12 @@ impl GroupCompactor {
                     !follows_gap || series.generation == self.progress.generation,
                     "only the log files that are unreadable or pruned tell which records a forced recovery has lost"
                 );
-                self.start_series(series, manifest.extension.first_lost_indexes.get(&group).copied()).await?;
+                let named_index = manifest.extension.first_lost_indexes.get(&group).copied();
+                let Some(first_replaced_index) = self.find_first_replaced_index(series, named_index) else {
+                    self.is_stopped = true;
+                    return Ok(());
+                };
+                self.start_series(series, first_replaced_index).await?;
             }
             let latest_series = self.stored_series.last().filter(|latest| latest.number == series.number);
             let is_latest_series = latest_series.is_some();
@@ -148,26 +164,41 @@ impl GroupCompactor {
     }
 
     /// Returns the first index whose archived entry `series` replaces. None that it lacks may be removed unless it is lost.
-    fn find_first_replaced_index(&self, series: &Series, first_lost_index: Option<u64>) -> u64 {
-        if series.generation == self.progress.generation {
-            return u64::MAX;
+    /// `series` and `named_index` are from its first file.
+    ///
+    /// Returns `None` while the last series is behind the archive: a trim can still end it before it has copied the kept
+    /// entries, and a further recovery that it continues through can still lose them.
+    fn find_first_replaced_index(&self, series: &Series, named_index: Option<u64>) -> Option<u64> {
+        let Progress { generation: old_generation, last_index, .. } = self.progress;
+        let stored = self.stored_series.iter().find(|stored| stored.number == series.number).unwrap_or(series);
+        let find_index = |generation| self.recovery_indexes.find_first_lost_index(old_generation, generation);
+        let start_index = named_index.or_else(|| find_index(series.generation));
+        let is_before_end = |index: u64| stored.last_index + 1 < index;
+        let has_passed_recovery = stored.last_epoch.is_some_and(|[generation, ..]| generation > old_generation);
+        let is_behind = !has_passed_recovery && is_before_end(start_index.unwrap_or(u64::MAX).min(last_index + 1));
+        if is_behind && self.stored_series.last() == Some(stored) {
+            return None;
         }
-        let stored_series = self.stored_series.iter().find(|stored| stored.number == series.number);
-        let end_index = stored_series.unwrap_or(series).last_index + 1;
-        match first_lost_index {
-            // A trim can end a series before it has copied the entries that the recovery has kept.
-            Some(index) if end_index < index.min(self.progress.last_index + 1) => index,
+        if stored.generation == old_generation {
+            return Some(u64::MAX);
+        }
+        // The series can have continued through further recoveries, whose indexes must be known too.
+        let is_start_known = start_index.is_some() || series.generation == old_generation;
+        let first_lost_index =
+            if stored.generation == series.generation { start_index } else { find_index(stored.generation) };
+        Some(match first_lost_index {
+            // A trim has ended the series before it has copied the entries that the recovery has kept.
+            Some(index) if is_behind && is_start_known && is_before_end(index) => index,
             // The kept replica can have entries before that index that were never committed, so the series is the better source.
-            index => index.unwrap_or(u64::MAX).min(series.compacted_index + 1),
-        }
+            _ => start_index.unwrap_or(u64::MAX).min(series.compacted_index + 1),
+        })
     }
 
-    /// Removes the records that `series` replaces, and continues after the others.
-    async fn start_series(&mut self, series: &Series, first_lost_index: Option<u64>) -> Result<()> {
+    /// Removes the records from `first_replaced_index` on, and continues with `series` after the others.
+    async fn start_series(&mut self, series: &Series, first_replaced_index: u64) -> Result<()> {
         if self.pending.is_some() {
             self.commit_progress().await?;
         }
-        let first_replaced_index = self.find_first_replaced_index(series, first_lost_index);
         let (archive, mut index) = (self.archive.clone(), self.wait_for_commit().await?);
         self.commit_task = Some(tokio::spawn(async move {
             remove_records(&archive, &mut index, |position| position.log_index >= first_replaced_index).await?;

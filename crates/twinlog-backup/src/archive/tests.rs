@@ -23,6 +23,8 @@ struct TestLog {
     state: ChainState,
     series: Vec<Series>,
     first_lost_index: Option<u64>,
+    /// The generation and the first lost index of each recovery that the leader reports.
+    recovery_indexes: Vec<(u64, u64)>,
 }
 
 impl TestLog {
@@ -32,7 +34,14 @@ impl TestLog {
         let backup = Backup::open_or_create(store, &metadata, CreationOptions::default()).await.unwrap();
         let chain = backup.get_chain(ChainKind::Log, 0);
         let series = vec![Series { number: 1, generation: 1, ..Series::default() }];
-        Self { backup, state: chain.create_empty_state(), chain, series, first_lost_index: None }
+        Self {
+            backup,
+            state: chain.create_empty_state(),
+            chain,
+            series,
+            first_lost_index: None,
+            recovery_indexes: Vec::new(),
+        }
     }
 
     /// Continues with a new series at `offset`, as after a trim or a forced recovery.
@@ -61,6 +70,13 @@ impl TestLog {
         let mut manifest = self.state.create_next_manifest();
         manifest.groups[0].series.clone_from(&self.series);
         manifest.extension.first_lost_indexes.extend(self.first_lost_index.take().map(|index| (0, index)));
+        manifest
+            .extension
+            .recovery_indexes
+            .entry(0)
+            .or_default()
+            .first_lost_indexes
+            .extend(self.recovery_indexes.clone());
         self.state = self.chain.create_file(manifest, [(0, items)].into()).await.unwrap().unwrap().0;
         self.chain.write_head(&self.state, 0, Part::WHOLE).await.unwrap();
     }
@@ -173,6 +189,7 @@ async fn forced_recovery_removes_its_lost_records() {
     log.assert_failure(21..30, "lacks the offsets 41 to 49 of group 0").await;
     // This one has its replaced entries again.
     log.start_series(54, 8);
+    log.series[2].last_epoch = Some([8, 1, 0]);
     log.add_days(130..132).await;
     log.compact_before(200, false).await.unwrap();
     log.assert_days(111..200, [111, 130, 131]).await;
@@ -197,10 +214,56 @@ async fn interrupted_series_removes_no_record_that_the_cluster_has_kept() {
     check_interrupted_series(7, Some(21)).await;
 }
 
+/// Returns the days 0 to 9, and a series of generation 7 that names no lost index and has copied day 2 again.
+async fn create_unfinished_series() -> TestLog {
+    let mut log = TestLog::create().await;
+    log.add_days(0..10).await;
+    log.start_series(4, 7);
+    log.add_days(2..3).await;
+    log
+}
+
+/// Ends the last series by a trim up to offset 20, and returns the gaps of the archive.
+async fn interrupt_series(log: &mut TestLog, generation: u64) -> Vec<(u32, Range<u64>)> {
+    log.start_series(20, generation);
+    log.add_days(10..12).await;
+    log.compact_before(20, false).await.unwrap().gaps
+}
+
 #[tokio::test]
-#[ignore = "expected failure: a series that starts before its leader has logged the recovery names no lost index"]
 async fn interrupted_series_without_a_lost_index_leaves_no_gap() {
-    check_interrupted_series(7, None).await;
+    for compacts_before_trim in [false, true] {
+        let mut log = create_unfinished_series().await;
+        if compacts_before_trim {
+            log.compact_before(20, false).await.unwrap();
+            log.assert_failure(0..20, "precedes a forced recovery").await;
+            assert_eq!(log.backup.find_first_unarchived_file(0..1).await.unwrap(), 2);
+        }
+        log.recovery_indexes.push((7, 21));
+        assert_eq!(interrupt_series(&mut log, 7).await, []);
+        log.assert_days(0..20, 0..12).await;
+    }
+}
+
+#[tokio::test]
+async fn interrupted_series_keeps_only_the_records_before_a_known_lost_index() {
+    // The series continues through a second recovery in the cases with generation 8.
+    for (generation, recovery_indexes, gap_start) in [
+        (7, vec![], 6),
+        (7, vec![(7, 15)], 14),
+        (8, vec![(7, 21), (8, 11)], 10),
+        (8, vec![(7, 21)], 6),
+        (8, vec![(8, 21)], 6),
+    ] {
+        let mut log = create_unfinished_series().await;
+        log.recovery_indexes = recovery_indexes;
+        log.add_days(0..0).await;
+        log.compact_before(20, false).await.unwrap();
+        log.series[1].generation = generation;
+        log.add_days(0..0).await;
+        assert_eq!(interrupt_series(&mut log, generation).await, [(0, gap_start..20)]);
+        log.assert_failure(0..20, &format!("lacks the offsets {gap_start} to 19")).await;
+    }
 }
 
 #[tokio::test]

@@ -167,6 +167,10 @@ fn collect_parts(previous: &ChainState, groups: &mut [GroupRound<'_>]) -> (Manif
             manifest.extension.first_lost_indexes.extend(first_lost_index.map(|index| (group, index)));
         }
         stored.series.push(part.series);
+        if part.series.number > 1 && !part.status.first_lost_indexes.is_empty() {
+            let indexes = manifest.extension.recovery_indexes.entry(group).or_default();
+            indexes.first_lost_indexes.extend(&part.status.first_lost_indexes);
+        }
         if let Some(file) = manifest.extension.skipped_file.as_mut().filter(|_| part.is_current()) {
             file.record_copy(group, part.series.get_required_time());
         }
@@ -221,4 +225,59 @@ fn finish_round(context: &CopierContext, chain: &Chain, groups: Vec<GroupRound<'
         }
     });
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::BoxFuture;
+    use object_store::memory::InMemory;
+    use twinlog_proto::v1::{self as api, call::Request, call_reply::Result as CallResult};
+
+    use super::*;
+    use crate::copier::cluster::GroupClient;
+    use crate::manifest::Series;
+    use crate::{Backup, BackupStore, ChainKind, Cluster, CreationOptions};
+
+    /// Its group has logged the mark of generation 7, which has lost the entries from index 21 on.
+    struct RecoveredCluster;
+
+    impl Cluster for RecoveredCluster {
+        fn execute_call(&self, request: Request, _: Duration) -> BoxFuture<'_, CallResult> {
+            let header = Some(api::ReplyHeader { generation: 7, ..Default::default() });
+            let status = api::ReadEntriesReply { header, first_lost_indexes: [(7, 21)].into(), ..Default::default() };
+            Box::pin(std::future::ready(match request {
+                Request::ReadEntries(_) => CallResult::ReadEntries(status.into()),
+                _ => CallResult::CommitCursor(Default::default()),
+            }))
+        }
+
+        fn fetch_metadata(&self) -> BoxFuture<'_, Result<Arc<api::ClusterMetadata>, api::Error>> {
+            Box::pin(async { Ok(self.get_cached_metadata()) })
+        }
+
+        fn get_cached_metadata(&self) -> Arc<api::ClusterMetadata> {
+            Arc::new(api::ClusterMetadata { groups: vec![Default::default()], ..Default::default() })
+        }
+
+        fn read_unix_ms(&self) -> u64 {
+            0
+        }
+    }
+
+    #[tokio::test]
+    async fn lost_index_is_stored_after_the_start_of_its_series_without_a_row() {
+        let store = BackupStore::from_object_store(Arc::new(InMemory::new()), "memory:");
+        let metadata = RecoveredCluster.get_cached_metadata();
+        let backup = Backup::open_or_create(store, &metadata, CreationOptions::default()).await.unwrap();
+        let mut state = backup.get_chain(ChainKind::Log, 0).create_empty_state();
+        state.manifest.groups[0].series =
+            Vec::from([(1, 1), (2, 7)].map(|(number, generation)| Series { number, generation, ..Series::default() }));
+        let client = GroupClient { cluster: Arc::new(RecoveredCluster), group: 0, page_bytes: 1 };
+        let mut readers = [SeriesReader::new(client, String::new())];
+        let mut groups = start_groups(&mut readers, &state.manifest).await;
+        state.manifest = collect_parts(&state, &mut groups).0;
+        assert_eq!(state.manifest.groups[0].series.len(), 2);
+        assert!(state.manifest.extension.first_lost_indexes.is_empty());
+        assert_eq!(state.create_next_manifest().extension.recovery_indexes[&0].find_first_lost_index(1, 7), Some(21));
+    }
 }
