@@ -9,8 +9,8 @@ pub struct StorageConfig {
     pub memory_budget_bytes: u64,
     /// A checkpoint starts when the memtable holds this much, or an eighth of the budget if that is less.
     pub checkpoint_bytes: u64,
-    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`, or a sixteenth of the
-    /// budget if that is less. A file takes twice its limit, which is the size of one copy if it is mirrored.
+    /// The size of the first WAL file. Later ones grow with the WAL, up to `max_wal_file_bytes`, or an eighth of the
+    /// budget if that is less, and half as far with parity. A file takes twice its limit, which is the size of one copy if it is mirrored.
     pub min_wal_file_bytes: u64,
     pub max_wal_file_bytes: u64,
     /// From this mean size of a flush, the next WAL file has parity instead of a second copy of each page. With `None`, no file has.
@@ -65,7 +65,7 @@ impl Default for StorageConfig {
             memory_budget_bytes: 1_000_000_000,
             checkpoint_bytes: 64 << 20,
             min_wal_file_bytes: 256 << 10,
-            max_wal_file_bytes: 8 << 20,
+            max_wal_file_bytes: 16 << 20,
             min_striped_flush_bytes: None,
             segment_bytes: 16 << 20,
             block_bytes: 8 << 10,
@@ -127,7 +127,9 @@ impl StorageConfig {
 
     /// Returns the size of the largest new WAL file. It follows the budget, because recovery holds whole files in memory.
     pub(crate) fn get_max_wal_file_bytes(&self) -> u64 {
-        self.max_wal_file_bytes.min(self.memory_budget_bytes / 16).max(self.min_wal_file_bytes)
+        // Recovery holds one copy of a mirrored file, but a whole striped file.
+        let divisor = if self.min_striped_flush_bytes.is_some() { 2 } else { 1 };
+        (self.max_wal_file_bytes.min(self.memory_budget_bytes / 8) / divisor).max(self.min_wal_file_bytes)
     }
 
     /// Returns the size from which a segment has a file of its own.

@@ -63,19 +63,19 @@ fn recovery_holds_one_copy_of_a_mirrored_wal_file_and_nothing_of_an_erased_one()
 }
 
 #[test]
-fn new_wal_file_takes_at_most_an_eighth_of_the_memory_budget() {
+fn new_wal_file_takes_at_most_an_eighth_of_the_memory_budget_for_each_copy() {
     const BUDGET_BYTES: usize = 8 << 20;
     let config = StorageConfig { memory_budget_bytes: BUDGET_BYTES as u64, ..StorageConfig::default() };
     let disk = SimulatedFileSystem::default();
     let mut node = TestNode::open_with_config(&disk, config, 0);
     let mut log = node.create_group(GROUP);
     // Entries that are not committed start no checkpoint, so no file is recycled.
-    for number in 0..32 {
-        let entry = log.push_records(&[(format_key(number), Some(vec![1; 256 << 10]))], None);
+    for number in 0..16 {
+        let entry = log.push_records(&[(format_key(number), Some(vec![1; 512 << 10]))], None);
         node.storage.append_entries(GROUP, &[entry]).unwrap();
         node.run_for(Duration::from_millis(500));
     }
     let image = disk.save_image();
     let wal_files = image.0.iter().filter(|(name, _)| name.ends_with(".wal"));
-    assert_eq!(wal_files.map(|(_, contents)| contents.len()).max(), Some(BUDGET_BYTES / 8));
+    assert_eq!(wal_files.map(|(_, contents)| contents.len()).max(), Some(2 * BUDGET_BYTES / 8));
 }

@@ -221,7 +221,8 @@ fn backfill_waits_for_the_checkpoints_of_a_slow_holder() -> TestResult {
     simulation.run_until("the tail is complete", SECOND * 120, |simulation| {
         simulation.run_for(SECOND / 20)?;
         peak_bytes = peak_bytes.max(simulation.sum_metric("held_tail_memory_bytes")?);
-        Ok(simulation.get_cluster_status()?.single_copy_groups[0].is_tail_protected)
+        // The status lists no such group during the fence that names the holder.
+        Ok(simulation.get_cluster_status()?.single_copy_groups.first().is_some_and(|group| group.is_tail_protected))
     })?;
     assert!((1 << 18..2 << 20).contains(&peak_bytes), "{peak_bytes}");
     assert_eq!(simulation.sum_metric("holder_changes")?, 1);
