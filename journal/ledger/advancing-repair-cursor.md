@@ -59,3 +59,16 @@ Format version 6: the answer to a probe has a time. While a group relies on a ta
 With 4,000 groups nearly every delivery had the former already. While a catch-up in steps runs, each node probes up to 200 groups per second. No measurement was made.
 
 The model check has no ledger, so only the simulator checks this.
+
+## The space that a step leaves
+
+A change of timing made seed 2 of `small_replica_catches_up_beside_the_repair_cursor_under_continued_transfers` fail. The follower asked its leader to stop with a quarter of `min_free_disk_bytes` left, 64 KiB there.
+Two rounds in flight and 40 KiB of unapplied entries in its manifest took more, so the checkpoint that would have freed 550 KiB of WAL never fitted.
+
+| 240 seeds of that test | Never paired | Median and 90th percentile of the time (s) |
+|---|---|---|
+| Before | 3 | 33, 56 |
+| 8 ms between the rounds for a follower without space | 2 | 33, 60 |
+| **Three eighths left** | 0 | 27, 44 |
+
+That widens the margin, and proves no bound: the entries in flight do not scale with `min_free_disk_bytes`.

@@ -119,6 +119,7 @@ class FaultCluster(BypassEpisodes, CopyEpisodes, EtcdMembers, OperationEpisodes,
         ]
         for probability, setting in [
             (0.85, "storage.small_files=true"),
+            (0.4, "storage.wal_parity=true"),
             (0.5, f"storage.memory_budget_mb={RANDOM.choice([1, 4, 16])}"),
             (0.5, "shard.leader_return_delay=1s"),
             (0.4, "shard.max_producers_per_group=12"),

@@ -66,7 +66,7 @@ impl Group {
         self.request_capacity(context, capacity)
     }
 
-    /// Returns whether each replica that a commit needs has more than a quarter of `min_free_disk_mb`.
+    /// Returns whether each replica that a commit needs has more than three eighths of `min_free_disk_mb`.
     fn can_borrow_space(&self, context: &ShardContext) -> bool {
         !context.storage.is_free_space_nearly_used()
             && !self.get_required_peer_report(context).is_free_space_nearly_used

@@ -225,10 +225,12 @@ impl SpaceManager {
         if self.is_full { max_bytes.min(self.get_available_bytes() / 4).max(1) } else { max_bytes }
     }
 
-    /// Returns whether a quarter of `min_free_disk_bytes` or less is left after `byte_count` bytes, or a write has failed.
+    /// Returns whether three eighths of `min_free_disk_bytes` or less are left after `byte_count` bytes, or a write has failed.
+    /// That rest takes the entries in flight, and the growth of the manifest in the checkpoint that frees their WAL.
     pub fn is_nearly_used_after(&self, byte_count: u64) -> bool {
         let spare_bytes = self.get_spare_bytes_after(self.measurement.borrowed_bytes + byte_count);
-        self.trial_write_at.is_some() || spare_bytes <= -clamp_to_signed(self.min_free_bytes - self.min_free_bytes / 4)
+        self.trial_write_at.is_some()
+            || spare_bytes <= -clamp_to_signed(self.min_free_bytes - self.min_free_bytes / 8 * 3)
     }
 
     /// Returns whether `byte_count` bytes would leave only the space of the reserve file, the memtable and the next manifest.
