@@ -23,7 +23,7 @@ or "no attempt", a fix is left to try. These come first, because they take the f
 | Bug | Test | Tried |
 |---|---|---|
 | [A survivor that has crashed waits for its holder](bugs/tails/restarted-survivor-waits-for-holder.md) | `restarted_survivor_waits_for_holder` | A proof: only the holder tells it from a memory image. |
-| A witness outage interrupts a takeover from a tail | `takeover_that_a_witness_outage_interrupts_ends_with_the_return_of_the_survivor` | [The release of sealed tails](protocol/release-of-sealed-tails.md) covers the other cases. |
+| A witness outage interrupts a takeover from a tail | `tail_failover_that_a_witness_outage_interrupts_ends_with_the_return_of_the_survivor` | [The release of sealed tails](protocol/release-of-sealed-tails.md) covers the other cases. |
 | [A lone node waits after an election of the store](bugs/witness/cas-election-stops-restarted-survivor.md) | `cas_election_stops_restarted_survivor` | Admission by the store's boot IDs lost a write, and was undone. |
 | [etcd without the role `root` fills](bugs/witness/etcd-grows-without-root.md) | `etcd_grows_without_root` | No call of such a user frees the history. |
 | [Credits wait for a stopped holder after corruption](bugs/tails/stopped-holder-blocks-credits-of-intact-keys.md) | `stopped_holder_blocks_credits_of_intact_keys` | Options on paper |

@@ -118,7 +118,7 @@ The sender was not identified.
 ## The second reader of that removal
 
 **The removal was right, and no process had pushed anything.** A node logs each push as an administrative action, and no log of the fixture has one. Format 5 lacks `has_transfers`, so each migrated node with
-transfers writes that to the store, and its new mount too. Every edit raises the stored format to 6, on purpose since [0.3.0](../bugs/migrated-cluster-cannot-replace-node.md). In the observed run the first edit came 0.46 s after the start,
+transfers writes that to the store, and its new mount too. Every edit raises the stored format to 6, on purpose since [0.3.0](../bugs/upgrade/migrated-cluster-cannot-replace-node.md). In the observed run the first edit came 0.46 s after the start,
 and the empty node read version 5 of the metadata in its first poll. So the assertion passed only if it won that race. The join is harmless: all members have been migrated by then, and the check for a bare mount point does not depend on the format.
 
 ## The second series, restored

@@ -23,3 +23,9 @@ meaning of its timestamp depends.
   So a step-down during a step cannot end the ledger. Each method that logs returns `Option`, and `step_ledger` ends the state in one place, where three callers did.
 - **The marks of a repair and its cursor stay methods of `Group`.** They also run in a group without a ledger.
 - **The transfer branches of `decide_append` stay there.** They share its lookup with the idempotency key, and use the ledger through three checks.
+
+## One meaning for each word
+
+A script renamed the identifiers and comments of these components, and left strings alone, so that settings, metrics and log messages stay. The bulk copy became `state_sync`, a change of leader `handover`, and the end of a tail `close`.
+The takeover from a tail became `tail_failover`, and that of a node's record `adoption`. `TrimHold` and `RegisterHold` became `TrimLimit` and `RegisterPause`. Earlier journal entries keep the old words.
+`holder` stays, because it is public in the status, the metrics and the API, and a second word for the same node would be worse. The uses of `record` for the node's key in the witness were not renamed.

@@ -182,7 +182,7 @@ pub enum ClusterError {
     )]
     ReplicaRestoring { group: u32, node_id: u32 },
     #[error("the takeover of group {group} from its tail has made no progress for {timeout:?}: {reason}")]
-    TakeoverTimeout { group: u32, timeout: std::time::Duration, reason: String },
+    TailFailoverTimeout { group: u32, timeout: std::time::Duration, reason: String },
     #[error(
         "nothing was changed, because the plan of group {group} no longer holds; run the command again with --dry-run"
     )]

@@ -32,9 +32,9 @@ pub use metadata::write::{MetadataUpdate, update_metadata};
 pub use operations::editor::{ClusterEditor, read_command_write};
 pub use operations::init::{InitOptions, build_initial_metadata, build_initial_registers, initialize_cluster};
 pub use operations::recovery::{
-    GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan, check_store_waits, execute_recovery,
-    execute_takeovers, index_leaders, plan_recovery, plan_takeovers, record_recoveries, select_remaining_groups,
-    select_unavailable_groups, wait_for_tail_checks,
+    GroupSelection, RecoveryPlan, RecoveryRequest, ReplicaExtent, TailFailoverPlan, check_store_waits,
+    execute_recovery, execute_tail_failovers, index_leaders, plan_recovery, plan_tail_failovers, record_recoveries,
+    select_remaining_groups, select_unavailable_groups, wait_for_tail_checks,
 };
 pub use operations::retention::RetentionImpact;
 pub use operations::store_rebuild::{AwaitedRegister, StoreCondition, build_awaited_registers};

@@ -147,7 +147,7 @@ enum MessageBodyV1 {
     PreVoteReply { decision: VoteDecision },
     RequestVote { last_position: LogPosition },
     VoteReply { candidate_boot_id: BootId, decision: VoteDecision },
-    TransferLeadership,
+    HandOverLeadership,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -40,7 +40,7 @@ pub use status::{
     RequestError, Role, Status, TailCheck, TailCheckResult,
 };
 pub use tail::{
-    Holder, HolderContext, HolderOutput, RecordPurpose, SealedTail, StoredTail, TailAcknowledgement, TailAppend,
+    ClosedTail, Holder, HolderContext, HolderOutput, RecordPurpose, StoredTail, TailAcknowledgement, TailAppend,
     TailId, TailInfo, TailKey, TailLocation, TailRead, TailRelease, TailReply, TailReplyBody, TailRequest,
     TailRequestBody, TailSpace, TailState, TailWrite,
 };

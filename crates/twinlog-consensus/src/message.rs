@@ -49,7 +49,7 @@ pub enum MessageBody {
         decision: VoteDecision,
     },
     /// The leader asks the recipient to start an election without a pre-vote (R15).
-    TransferLeadership,
+    HandOverLeadership,
 }
 
 /// Entries, the commit index and a read round from a leader. `entries` may be empty.

@@ -21,7 +21,7 @@ pub struct Status {
     pub commit_mode: Option<CommitMode>,
     pub learner: Option<ReplicaId>,
     pub verification: Verification,
-    pub is_transferring_leadership: bool,
+    pub is_handing_over_leadership: bool,
     /// Why the replica cannot lead or serve.
     pub blocked_reason: Option<BlockedReason>,
     /// Why the last register that the replica read is unusable (R13). A paired group commits regardless.
@@ -110,7 +110,7 @@ pub struct TailCheck {
     pub result: Option<TailCheckResult>,
 }
 
-/// Whether a candidate's log and a sealed tail together have every committed entry. The text continues "the tail".
+/// Whether a candidate's log and a closed tail together have every committed entry. The text continues "the tail".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 pub enum TailCheckResult {
     #[error("has every acknowledged write that this replica lacks")]
@@ -186,7 +186,7 @@ pub enum RequestError {
     #[error("the replica does not lead the group")]
     NotLeader,
     #[error("the leader is transferring its leadership")]
-    TransferInProgress,
+    HandoverInProgress,
     #[error("the group is in state {group_state:?}, expected Paired")]
     NotPaired { group_state: GroupState },
     #[error("{replica_id} is not a synchronized peer, or a synchronized and verified learner")]

@@ -60,7 +60,7 @@ fn messages_have_the_bytes_of_release_0_1_0() {
         ("pre_vote_reply", MessageBody::PreVoteReply { decision: VoteDecision::Contested }),
         ("request_vote", MessageBody::RequestVote { last_position: POSITION }),
         ("vote_reply", MessageBody::VoteReply { candidate_boot_id: BootId(23), decision: VoteDecision::Granted }),
-        ("transfer_leadership", MessageBody::TransferLeadership),
+        ("transfer_leadership", MessageBody::HandOverLeadership),
     ];
     for (name, body) in bodies {
         assert_golden_bytes(name, Message { generation: Generation(1), term: Term(2), body });

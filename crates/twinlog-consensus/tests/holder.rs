@@ -98,11 +98,13 @@ impl TestHolder {
     }
 
     /// Returns the indexes in the reply.
-    fn request_seal(&mut self, sender: ProcessId, after_index: u64) -> Option<Vec<u64>> {
-        let reply = self
-            .send_request(sender, TailRequestBody::Seal { after_index: LogIndex(after_index), is_takeover: false })?;
-        let TailReplyBody::Sealed(sealed) = reply else { panic!("the reply to a seal is {reply:?}") };
-        Some(sealed.entries.iter().map(|entry| entry.index.0).collect())
+    fn request_tail_close(&mut self, sender: ProcessId, after_index: u64) -> Option<Vec<u64>> {
+        let reply = self.send_request(
+            sender,
+            TailRequestBody::Close { after_index: LogIndex(after_index), is_tail_failover: false },
+        )?;
+        let TailReplyBody::Closed(closed) = reply else { panic!("the reply to a seal is {reply:?}") };
+        Some(closed.entries.iter().map(|entry| entry.index.0).collect())
     }
 }
 
@@ -133,21 +135,21 @@ fn trim_drops_only_committed_entries_and_ends_backfill() {
     };
     let reply = holder.send_request(LEADER, backfill);
     assert!(matches!(reply, Some(TailReplyBody::Acknowledge(body)) if body.base_index == LogIndex(9)), "{reply:?}");
-    assert_eq!(holder.request_seal(PEER, 0), Some(vec![10, 11]));
+    assert_eq!(holder.request_tail_close(PEER, 0), Some(vec![10, 11]));
 }
 
 #[test]
 fn unreadable_tail_answers_as_an_old_one_that_ends_at_its_commit_position() {
     let mut holder = TestHolder { is_readable: false, ..TestHolder::start() };
     assert!(holder.try_append(0, 9));
-    let reply = holder.send_request(PEER, TailRequestBody::Seal { after_index: LogIndex(1), is_takeover: false });
-    let Some(TailReplyBody::Sealed(sealed)) = reply else { panic!("the reply to a seal is {reply:?}") };
+    let reply = holder.send_request(PEER, TailRequestBody::Close { after_index: LogIndex(1), is_tail_failover: false });
+    let Some(TailReplyBody::Closed(closed)) = reply else { panic!("the reply to a seal is {reply:?}") };
     assert_eq!(
-        (sealed.state.verification, sealed.last, sealed.entries.len()),
+        (closed.state.verification, closed.last, closed.entries.len()),
         (Verification::RolledBack, create_position(9), 0)
     );
     holder.is_readable = true;
-    assert_eq!(holder.request_seal(PEER, 1), Some(vec![2, 3, 4]));
+    assert_eq!(holder.request_tail_close(PEER, 1), Some(vec![2, 3, 4]));
 }
 
 #[test]
@@ -160,19 +162,19 @@ fn full_holder_rejects_a_tail_for_good() {
 }
 
 #[test]
-fn only_the_survivor_seals_the_tail_of_a_healthy_leader() {
+fn only_the_survivor_closes_the_tail_of_a_healthy_leader() {
     let mut holder = TestHolder { is_leader_healthy: true, ..TestHolder::start() };
-    assert_eq!(holder.request_seal(PEER, 0), None);
+    assert_eq!(holder.request_tail_close(PEER, 0), None);
     assert!(holder.try_append(1, 1));
-    assert_eq!(holder.request_seal(ProcessId { boot_id: BootId(2), ..LEADER }, 11), Some(vec![12]));
+    assert_eq!(holder.request_tail_close(ProcessId { boot_id: BootId(2), ..LEADER }, 11), Some(vec![12]));
     assert!(!holder.try_append(1, 1));
 }
 
 #[test]
-fn sealed_tail_is_returned_in_parts() {
+fn closed_tail_is_returned_in_parts() {
     let mut holder = TestHolder::start();
     let expected = [vec![2, 3, 4], vec![5, 6, 7], vec![11], vec![]].map(Some);
-    assert_eq!([0, 4, 10, 20].map(|after_index| holder.request_seal(PEER, after_index)), expected);
+    assert_eq!([0, 4, 10, 20].map(|after_index| holder.request_tail_close(PEER, after_index)), expected);
 }
 
 #[test]

@@ -140,14 +140,14 @@ impl StorageSettings {
             (config.checkpoint_bytes, config.segment_bytes, config.segment_merge_count) = (128 << 10, 64 << 10, 3);
             (config.unmerged_segment_count, config.small_run_merge_count, config.min_base_segment_count) = (0, 4, 8);
             (config.min_wal_file_bytes, config.max_wal_file_bytes) = (32 << 10, 128 << 10);
-            config.transfer_chunk_bytes = 16 << 10;
+            config.state_sync_chunk_bytes = 16 << 10;
             config.move_delay = Duration::from_millis(200);
         }
         for (setting, field) in [
             (self.min_free_disk_mb, &mut config.min_free_disk_bytes),
             (self.checkpoint_mb, &mut config.checkpoint_bytes),
             (self.compaction_mb_per_s, &mut config.compaction_bytes_per_second),
-            (self.transfer_mb_per_s, &mut config.transfer_bytes_per_second),
+            (self.transfer_mb_per_s, &mut config.state_sync_bytes_per_second),
             (self.scrub_mb_per_s, &mut config.scrub_bytes_per_second),
         ] {
             *field = setting.map_or(*field, convert_to_bytes);

@@ -236,7 +236,7 @@ impl Node {
 
     /// Runs until the node fails, or until `stop` completes and the node has stopped gracefully (R15).
     pub async fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<(), NodeError> {
-        let transfer_leaderships = async {
+        let hand_over_leaderships = async {
             stop.await;
             tracing::info!("stopping gracefully");
             self.shard.begin_shutdown(self.metadata.get_usable().is_ok());
@@ -244,7 +244,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            () = transfer_leaderships => {}
+            () = hand_over_leaderships => {}
             result = &mut self.shard_task => return convert_task_result(result),
             result = &mut self.server_task => return convert_task_result(result),
         }

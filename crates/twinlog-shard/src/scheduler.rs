@@ -8,8 +8,8 @@ use twinlog_storage::WriteSequence;
 
 use crate::replica_handle::ReplicaHandle;
 
-/// Each transfer holds the calls of its group for three flushes, so only this many start per tick.
-const LEADERSHIP_TRANSFERS_PER_TICK: usize = 4;
+/// Each handover holds the calls of its group for three flushes, so only this many start per tick.
+const HANDOVERS_PER_TICK: usize = 4;
 /// Groups can stay unconverged as long as their peer is down. Reconciling 100,000 at every tick would saturate the loop.
 const IDLE_RECONCILIATIONS_PER_TICK: usize = 4096;
 
@@ -35,10 +35,10 @@ pub(crate) struct GroupScheduler {
     unconverged_groups: BTreeSet<GroupId>,
     /// The group ID from which the next tick continues if it cannot reconcile all `unconverged_groups`.
     reconciliation_cursor: u32,
-    /// How many more planned leadership transfers may start before the next tick.
-    transfer_budget: usize,
+    /// How many more planned handovers may start before the next tick.
+    handover_budget: usize,
     /// Groups that wait only for that budget. Reconciling each of them at every tick would saturate the loop.
-    groups_awaiting_transfer: BTreeSet<GroupId>,
+    groups_awaiting_handover: BTreeSet<GroupId>,
     /// Groups that have not been told yet that their link to a node works again.
     delayed_resynchronizations: BTreeSet<(MonotonicTime, GroupId)>,
 }
@@ -123,22 +123,22 @@ impl GroupScheduler {
         group_ids
     }
 
-    /// Returns whether a planned leadership transfer may start. Otherwise queues `group_id` for a later tick.
-    pub fn request_leadership_transfer(&mut self, group_id: GroupId) -> bool {
-        if self.transfer_budget == 0 {
-            self.groups_awaiting_transfer.insert(group_id);
+    /// Returns whether a planned handover may start. Otherwise queues `group_id` for a later tick.
+    pub fn request_handover(&mut self, group_id: GroupId) -> bool {
+        if self.handover_budget == 0 {
+            self.groups_awaiting_handover.insert(group_id);
         }
-        self.transfer_budget > 0
+        self.handover_budget > 0
     }
 
-    pub fn record_leadership_transfer(&mut self) {
-        self.transfer_budget = self.transfer_budget.saturating_sub(1);
+    pub fn record_handover(&mut self) {
+        self.handover_budget = self.handover_budget.saturating_sub(1);
     }
 
     /// Starts the budget of a new tick, and returns the queued groups that may use it.
-    pub fn renew_transfer_budget(&mut self) -> Vec<GroupId> {
-        self.transfer_budget = LEADERSHIP_TRANSFERS_PER_TICK;
-        (0..self.transfer_budget).map_while(|_| self.groups_awaiting_transfer.pop_first()).collect()
+    pub fn renew_handover_budget(&mut self) -> Vec<GroupId> {
+        self.handover_budget = HANDOVERS_PER_TICK;
+        (0..self.handover_budget).map_while(|_| self.groups_awaiting_handover.pop_first()).collect()
     }
 
     pub fn delay_resynchronization(&mut self, due_at: MonotonicTime, group_id: GroupId) {

@@ -35,7 +35,7 @@ pub(crate) fn read_value<T: DeserializeOwned>(decoder: &mut Decoder<'_>) -> Resu
     Ok(value)
 }
 
-/// Appends `entry` in the encoding of the WAL, of segments and of transfers.
+/// Appends `entry` in the encoding of the WAL, of segments and of state syncs.
 pub(crate) fn put_entry(output: &mut Vec<u8>, entry: &Entry) {
     put_varint(output, entry.index.0);
     put_varint(output, entry.epoch.term.0);

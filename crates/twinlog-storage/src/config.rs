@@ -44,11 +44,11 @@ pub struct StorageConfig {
     /// Paces merges and the compaction of trimmed records, and checkpoints at half this rate. Both speed up as appends require.
     pub compaction_bytes_per_second: u64,
     /// Limits bulk catch-up and repairs. They get a sixteenth of this, and more while WAL flushes stay fast.
-    pub transfer_bytes_per_second: u64,
+    pub state_sync_bytes_per_second: u64,
     /// The I/O of one step of a background job. A WAL flush waits for at most one step per job.
     pub step_bytes: u64,
     /// The size of one message of bulk catch-up.
-    pub transfer_chunk_bytes: u64,
+    pub state_sync_chunk_bytes: u64,
     /// A page of a scan starts no further lookups in the key index after this time.
     pub scan_lookup_duration: Duration,
     /// Limits the scrub, which verifies all stored data in a loop. 0 turns it off.
@@ -81,9 +81,9 @@ impl Default for StorageConfig {
             min_free_disk_bytes: 256 << 20,
             tail_disk_percent: 10,
             compaction_bytes_per_second: 32 << 20,
-            transfer_bytes_per_second: 512 << 20,
+            state_sync_bytes_per_second: 512 << 20,
             step_bytes: 256 << 10,
-            transfer_chunk_bytes: 1 << 20,
+            state_sync_chunk_bytes: 1 << 20,
             scan_lookup_duration: Duration::from_millis(50),
             scrub_bytes_per_second: 8 << 20,
             scrub_interval: Duration::from_secs(600),
@@ -113,7 +113,7 @@ impl StorageConfig {
             move_delay: Duration::from_millis(200),
             min_free_disk_bytes: 16 << 10,
             step_bytes: 8 << 10,
-            transfer_chunk_bytes: 1 << 10,
+            state_sync_chunk_bytes: 1 << 10,
             scan_lookup_duration: Duration::from_millis(1),
             scrub_interval: Duration::from_secs(2),
             ..Self::default()
@@ -176,10 +176,10 @@ impl StorageConfig {
             ("segment_merge_count", self.segment_merge_count as u64, 2, 1024),
             ("small_run_merge_count", self.small_run_merge_count as u64, 2, 32),
             ("compaction_bytes_per_second", self.compaction_bytes_per_second, 1 << 10, u64::MAX),
-            ("transfer_bytes_per_second", self.transfer_bytes_per_second, 1 << 10, u64::MAX),
+            ("state_sync_bytes_per_second", self.state_sync_bytes_per_second, 1 << 10, u64::MAX),
             ("tail_disk_percent", self.tail_disk_percent, 0, 100),
             ("step_bytes", self.step_bytes, 256, 16 << 20),
-            ("transfer_chunk_bytes", self.transfer_chunk_bytes, 64, 4 << 20),
+            ("state_sync_chunk_bytes", self.state_sync_chunk_bytes, 64, 4 << 20),
         ];
         match ranges.into_iter().find(|(_, value, minimum, maximum)| value < minimum || value > maximum) {
             Some((name, value, minimum, maximum)) => {

@@ -206,8 +206,8 @@ pub enum Event {
         read_id: ReadId,
         result: Result<Vec<Entry>, StorageError>,
     },
-    /// Deliver `message` to [`crate::Storage::handle_transfer_message`] on `peer`. It may be lost.
-    SendTransferMessage {
+    /// Deliver `message` to [`crate::Storage::handle_state_sync_message`] on `peer`. It may be lost.
+    SendStateSyncMessage {
         peer: NodeId,
         message: Bytes,
     },
@@ -225,11 +225,11 @@ pub enum Event {
         summary: LogSummary,
         context: Bytes,
     },
-    /// The transfer that [`crate::Storage::start_transfer`] began has ended.
-    TransferEnded {
+    /// The state sync that [`crate::Storage::start_state_sync`] began has ended.
+    StateSyncEnded {
         group_id: GroupId,
         peer: NodeId,
-        outcome: TransferOutcome,
+        outcome: StateSyncOutcome,
     },
     /// The replica is corrupt or has lost entries. Call [`crate::Storage::start_repair`]. Repeats while that lasts.
     RepairNeeded {
@@ -241,18 +241,18 @@ pub enum Event {
     },
 }
 
-/// How far an outgoing transfer is.
+/// How far an outgoing state sync is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TransferProgress {
+pub struct StateSyncProgress {
     /// The receiver has requested the chunk after this index.
     pub received_index: LogIndex,
     /// The end of the snapshot.
     pub last_index: LogIndex,
 }
 
-/// How a transfer ended, on its sender.
+/// How a state sync ended, on its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransferOutcome {
+pub enum StateSyncOutcome {
     /// The peer durably holds the log up to this index. Entries continue from there.
     Completed(LogIndex),
     /// The peer has no replica, discarded the snapshot or fell silent, or a read failed.

@@ -32,7 +32,7 @@ const KIND_WEIGHTS: [(FaultKind, u32); 12] = [
     (FaultKind::WitnessDelay, 4),
     (FaultKind::WitnessLimit, 1),
 ];
-/// With these, a schedule's few megabytes cause checkpoints, merges, WAL recycling and bulk transfers.
+/// With these, a schedule's few megabytes cause checkpoints, merges, WAL recycling and state syncs.
 const SMALL_STORAGE_SETTINGS: [&str; 2] = ["storage.small_files=true", "shard.bulk_transfer_threshold_bytes=16384"];
 
 /// A workload with random faults, and the cluster that it runs on.

@@ -6,4 +6,4 @@
   the installation replaced.
 - **Fix:** A read error marks the staged layout too, or resets its key index. A fill discards a staged snapshot that has damaged
   segments.
-- **Tests:** `snapshot_keeps_the_damage_that_was_found_during_its_transfer`, and the reproduction `snapshot_forgets_damage`.
+- **Tests:** `snapshot_keeps_the_damage_that_was_found_during_its_state_sync`, and the reproduction `snapshot_forgets_damage`.

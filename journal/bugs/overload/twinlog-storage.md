@@ -4,7 +4,7 @@
 |---|---|---|---|
 | A segment was rewritten for ever (seeded test). | Its first append straddled the trim offset, so compaction made no progress, and was planned again. | A pass ends when a step makes no progress, and needs a higher trim offset to start again. | `trim_inside_an_append_ends` |
 | `install_snapshot` failed after the event that announced the snapshot (seeded test). | A new offer replaced the download while the event was still queued. | Ending a download withdraws its event. | `replaced_snapshot_is_not_announced` |
-| Timeouts took twice as long on an idle node. | A timer that was started after its poll counted from the wake-up that it had asked for. | Such a timer asks for a poll at once. | `transfer_fails_without_a_replica_or_an_answer` |
+| Timeouts took twice as long on an idle node. | A timer that was started after its poll counted from the wake-up that it had asked for. | Such a timer asks for a poll at once. | `state_sync_fails_without_a_replica_or_an_answer` |
 | A group stayed on one damaged copy, although the two disks held all data (cluster simulation). | The repair asked for the whole compacted prefix, which a peer that was behind did not have, and could not get before the repair. | A repair reaches only as far as the last dropped tombstone. | `peer_that_is_behind_repairs_the_records_that_it_has` |
 | The same, at another seed. | The peer had not learnt that the segment's last entries were committed. | The request names the epoch of its last entry, and the peer serves a matching log from memory. | `peer_repairs_from_entries_that_it_does_not_know_to_be_committed` |
 | A queue of key reads never drained (cluster simulation). | A checkpoint voids a key read, which went to the back of a queue longer than the time between checkpoints. | A repeated read goes to the front. | `key_reads_complete_although_checkpoints_outpace_their_queue` |

@@ -5,4 +5,4 @@
 - **Cause:** A transfer holds compaction, but not merges or moves out of sparse files. Those dropped expired idempotency keys
   too, which changes the ID of the compacted prefix.
 - **Fix:** A merge or move of a held group copies its entries unchanged. One that was running when the hold began is repeated.
-- **Test:** `expiry_of_idempotency_keys_restarts_no_transfer`.
+- **Test:** `expiry_of_idempotency_keys_restarts_no_state_sync`.

@@ -1,4 +1,4 @@
-# Covered by: snapshot_keeps_the_damage_that_was_found_during_its_transfer
+# Covered by: snapshot_keeps_the_damage_that_was_found_during_its_state_sync
 """A replica that finds a corrupt block during its bulk catch-up must stay damaged until that block is repaired.
 
 Node 1 is stopped, and one of its blocks becomes corrupt. After its restart it finds the block while it catches up.

@@ -1,4 +1,4 @@
-# Covered by: interrupted_transfer_resumes_after_a_trim_unless_a_later_tombstone_is_dropped
+# Covered by: interrupted_state_sync_resumes_after_a_trim_unless_a_later_tombstone_is_dropped
 """A transfer starts again at its first byte if its receiver is down for over 30 s and the group is trimmed meanwhile.
 
 Most of the group is live keys below the trim point, as in an old group with retention. A low transfer rate

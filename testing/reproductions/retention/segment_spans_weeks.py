@@ -1,4 +1,4 @@
-# Covered by: neither_a_merge_nor_a_transfer_delays_retention_by_more_than_a_day
+# Covered by: neither_a_merge_nor_a_state_sync_delays_retention_by_more_than_a_day
 """A move or a merge puts records that are weeks apart into one segment, so retention by age keeps them twice as long.
 
 A preloaded library advances the clocks of all processes together. Retention is 30 days, and the group gets one record

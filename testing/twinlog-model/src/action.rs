@@ -51,15 +51,15 @@ pub enum Action {
     /// Tells the replica that the holder which it awaits has failed.
     ReportHolderFailure(NodeIndex),
     /// The operator allows the replica to take over from the tail that it checks.
-    AllowTakeover(NodeIndex),
+    AllowTailFailover(NodeIndex),
     /// Sends the holder the entry at the base of its tail.
     Backfill(NodeIndex),
     Holder(NodeIndex, HolderAction),
     Append(NodeIndex),
     AppendTimeMark(NodeIndex),
     Read(NodeIndex),
-    Transfer(NodeIndex),
-    CancelTransfer(NodeIndex),
+    Handover(NodeIndex),
+    CancelHandover(NodeIndex),
     /// Makes a solo leader read its register again.
     RecheckFence(NodeIndex),
     VerifyFence(NodeIndex),
@@ -141,8 +141,8 @@ pub enum HolderAction {
     CallRecord(usize),
     /// Replaces the link to this node.
     ResetLink(NodeIndex),
-    /// Seals every tail, as a full disk or a late request does.
-    Seal,
+    /// Closes every tail, as a full disk or a late request does.
+    Close,
     /// Tries to advance the base of every tail, as a nearly full budget does (T8).
     Trim,
     /// Sets how much of their budget the tails take.
@@ -220,7 +220,7 @@ pub enum Budget {
     Append,
     TimeMark,
     Read,
-    Transfer,
+    Handover,
     RecheckFence,
     RegisterRefresh,
     FenceRenewal,
@@ -248,9 +248,9 @@ pub enum Budget {
     HolderChange,
     HolderFailure,
     HolderCopy,
-    TakeoverConsent,
+    TailFailoverConsent,
     Backfill,
-    Seal,
+    Close,
     TailDeletion,
     Wipe,
     RemoveReplica,
@@ -283,7 +283,7 @@ impl Action {
             | Self::Connect(..)
             | Self::SwitchStore(_)
             | Self::CreateRegister(..)
-            | Self::CancelTransfer(_)
+            | Self::CancelHandover(_)
             | Self::CheckFailover(_)
             | Self::CheckWitnessOutage
             | Self::CheckLiveness => return None,
@@ -298,7 +298,7 @@ impl Action {
             Self::Append(_) => Budget::Append,
             Self::AppendTimeMark(_) => Budget::TimeMark,
             Self::Read(_) => Budget::Read,
-            Self::Transfer(_) => Budget::Transfer,
+            Self::Handover(_) => Budget::Handover,
             Self::RefreshRegister(_) => Budget::RegisterRefresh,
             Self::RecheckFence(_) | Self::VerifyFence(_) => Budget::RecheckFence,
             Self::InvalidateDisk(..) | Self::Holder(_, HolderAction::InvalidateDisk(_)) => Budget::InvalidateDisk,
@@ -318,12 +318,12 @@ impl Action {
             Self::Holder(_, HolderAction::BackUpMemory | HolderAction::WriteRecord | HolderAction::SwapMemory) => {
                 Budget::HolderCopy
             }
-            Self::AllowTakeover(_) => Budget::TakeoverConsent,
+            Self::AllowTailFailover(_) => Budget::TailFailoverConsent,
             Self::StartClone(_) => Budget::DiskClone,
             Self::Backfill(_) | Self::Holder(_, HolderAction::Prefill(_)) => Budget::Backfill,
             Self::SetHolder { .. } => Budget::HolderChange,
             Self::ReportHolderFailure(_) => Budget::HolderFailure,
-            Self::Holder(_, HolderAction::Seal | HolderAction::SetSpace(_)) => Budget::Seal,
+            Self::Holder(_, HolderAction::Close | HolderAction::SetSpace(_)) => Budget::Close,
             Self::Holder(_, HolderAction::ReadRegister | HolderAction::Trim | HolderAction::RequestDeletion(_)) => {
                 Budget::TailDeletion
             }

@@ -65,9 +65,9 @@ const WITH_CLONE: &[Action] = &[
     Action::StartClone(0),
     Action::Wipe(1),
 ];
-/// Like `CAUGHT_UP`, and the holder has sealed the tail.
-const WITH_SEALED_TAIL: &[Action] =
-    &[ELECT, Action::Fence(0), Action::BackUpDisk(0), Action::Holder(FIRST_HOLDER, HolderAction::Seal)];
+/// Like `CAUGHT_UP`, and the holder has closed the tail.
+const WITH_CLOSED_TAIL: &[Action] =
+    &[ELECT, Action::Fence(0), Action::BackUpDisk(0), Action::Holder(FIRST_HOLDER, HolderAction::Close)];
 /// The backup of the survivor's memory lacks a commit, and the peer is lost.
 const WITH_OUTDATED_MEMORY: &[Action] =
     &[ELECT, Action::Disconnect(0, 1), Action::Fence(0), Action::BackUpMemory(0), Action::Append(0), Action::Wipe(1)];
@@ -193,7 +193,7 @@ pub fn list_short_scenarios() -> Vec<Scenario> {
         Scenario::new("invalidate", SOLO, &[(InvalidateDisk, 1), (RecheckFence, 1), (Pair, 1)]).with_liveness(),
         Scenario::new("restore-entries", PAIRED, &[(Append, 1), (InvalidateDisk, 1), (Crash, 1), (RestoreEntry, 1)])
             .with_liveness(),
-        Scenario::new("transfer", PAIRED, &[(Transfer, 1), (Append, 1), (Fence, 1)]).with_liveness(),
+        Scenario::new("transfer", PAIRED, &[(Handover, 1), (Append, 1), (Fence, 1)]).with_liveness(),
     ];
     without_tails.into_iter().chain(list_short_tail_scenarios()).chain(list_short_bypass_scenarios()).collect()
 }
@@ -229,7 +229,7 @@ pub fn list_long_scenarios() -> Vec<Scenario> {
         Scenario::new(
             "transfers",
             PAIRED,
-            &[(Transfer, 2), (Append, 1), (Fence, 1), (Read, 1), (Pair, 1), (Disconnect, 1)],
+            &[(Handover, 2), (Append, 1), (Fence, 1), (Read, 1), (Pair, 1), (Disconnect, 1)],
         )
         .with_liveness(),
     ];
@@ -336,16 +336,16 @@ fn list_short_tail_scenarios() -> Vec<Scenario> {
             "tail-retention",
             Repair,
             SOLO_WITH_COMMAND,
-            &[(HolderChange, 1), (Seal, 1), (Append, 1), (TailDeletion, 1)],
+            &[(HolderChange, 1), (Close, 1), (Append, 1), (TailDeletion, 1)],
         ),
         new("tail-deletion", Repair, SOLO_WITH_COMMAND, &[(HolderChange, 1), (Append, 1), (TailDeletion, 2)]),
-        new("tail-outage", Repair, PAIRED, &[(Fence, 1), (Seal, 1), (HolderChange, 1), (Append, 1)])
+        new("tail-outage", Repair, PAIRED, &[(Fence, 1), (Close, 1), (HolderChange, 1), (Append, 1)])
             .with_witness_outage(),
-        new("tail-sealed-release", Repair, WITH_SEALED_TAIL, &[(Pair, 2), (Append, 2), (OldDisk, 1)]).with_liveness(),
+        new("tail-sealed-release", Repair, WITH_CLOSED_TAIL, &[(Pair, 2), (Append, 2), (OldDisk, 1)]).with_liveness(),
         new("tail-resignation", Repair, SOLO, &[(Resignation, 1), (Append, 1), (DiskBackup, 1), (OldDisk, 1)])
             .with_liveness(),
         new("tail-learner", Repair, SOLO_WITH_LEARNER, &[(Pair, 1), (OldDisk, 1)]).with_liveness(),
-        new("tail-takeover", Takeover, CAUGHT_UP, &[(Campaign, 1), (Append, 1), (Read, 1)]),
+        new("tail-takeover", TailFailover, CAUGHT_UP, &[(Campaign, 1), (Append, 1), (Read, 1)]),
         new(
             "tail-overlapping-calls",
             Repair,
@@ -377,15 +377,25 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         .with_delayed_flush(),
         new("tail-delayed-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)])
             .with_delayed_holder_records(),
-        new("tail-returned-holder", Takeover, WITH_FORMER_HOLDER, &[(Backfill, 1), (HolderChange, 1), (Campaign, 1)]),
+        new(
+            "tail-returned-holder",
+            TailFailover,
+            WITH_FORMER_HOLDER,
+            &[(Backfill, 1), (HolderChange, 1), (Campaign, 1)],
+        ),
         new("tail-holder-clone", Repair, WITH_HOLDER_BACKUP, &[(Read, 1), (HolderCopy, 2), (Campaign, 1)]),
         new("tail-time-mark", Repair, WITH_TIME_MARK, &[(Fence, 1), (TimeMark, 1), (Campaign, 1)]),
-        new("tail-sealed-reboot", Takeover, SOLO, &[(Seal, 1), (Append, 1), (Reboot, 1), (Campaign, 1)]),
-        new("tail-consent", Repair, SOLO_WITH_COMMAND, &[(Campaign, 1), (TakeoverConsent, 1), (Read, 1)]),
+        new("tail-sealed-reboot", TailFailover, SOLO, &[(Close, 1), (Append, 1), (Reboot, 1), (Campaign, 1)]),
+        new("tail-consent", Repair, SOLO_WITH_COMMAND, &[(Campaign, 1), (TailFailoverConsent, 1), (Read, 1)]),
         new("tail-outage-duel", Repair, PAIRED, &[(Fence, 1), (Campaign, 1), (CallTimeout, 1)]).with_witness_outage(),
         new("tail-outage-deposed", Repair, PAIRED, &[(Fence, 1), (Append, 1), (Campaign, 1)]).with_witness_outage(),
         new("tail-former-releases", Repair, CAUGHT_UP, &[(HolderChange, 1), (Pair, 2), (Append, 1), (OldDisk, 1)]),
-        new("tail-release-takeover", Takeover, WITH_SEALED_TAIL, &[(Pair, 1), (Append, 1), (Campaign, 1), (Read, 1)]),
+        new(
+            "tail-release-takeover",
+            TailFailover,
+            WITH_CLOSED_TAIL,
+            &[(Pair, 1), (Append, 1), (Campaign, 1), (Read, 1)],
+        ),
         new(
             "tail-resignation-revert",
             Repair,
@@ -405,10 +415,10 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
             CAUGHT_UP,
             &[(Pair, 1), (Append, 1), (OldDisk, 1), (Campaign, 1), (TailDeletion, 1)],
         ),
-        new("tail-old-holder", Takeover, SOLO, &[(DiskBackup, 1), (Append, 1), (OldDisk, 1), (Campaign, 1)]),
+        new("tail-old-holder", TailFailover, SOLO, &[(DiskBackup, 1), (Append, 1), (OldDisk, 1), (Campaign, 1)]),
         new(
             "tail-holder-changes",
-            Takeover,
+            TailFailover,
             CAUGHT_UP,
             &[(HolderChange, 1), (Pair, 1), (Campaign, 1), (TailDeletion, 1)],
         ),
@@ -422,13 +432,13 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         .with_liveness(),
         new(
             "tail-memory-reverts",
-            Takeover,
+            TailFailover,
             CAUGHT_UP,
-            &[(MemoryBackup, 1), (Append, 2), (MemoryRevert, 1), (Seal, 1)],
+            &[(MemoryBackup, 1), (Append, 2), (MemoryRevert, 1), (Close, 1)],
         )
         .with_delayed_flush()
         .with_liveness(),
-        new("tail-backfill", Takeover, SOLO, &[(HolderChange, 1), (Backfill, 1), (Campaign, 1)]),
+        new("tail-backfill", TailFailover, SOLO, &[(HolderChange, 1), (Backfill, 1), (Campaign, 1)]),
         new(
             "tail-retention-rejoin",
             Repair,
@@ -439,10 +449,10 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
             "tail-retention-restart",
             Repair,
             SOLO_WITH_COMMAND,
-            &[(Crash, 1), (Campaign, 1), (Seal, 1), (TailDeletion, 1)],
+            &[(Crash, 1), (Campaign, 1), (Close, 1), (TailDeletion, 1)],
         ),
         new("tail-retention-move", Repair, SOLO_WITH_LEARNER, &[(Append, 1), (Pair, 1), (TailDeletion, 1)]),
-        new("tail-snapshot", Takeover, SOLO, &[(Append, 1), (Compact, 1), (Snapshot, 1), (Campaign, 1)]),
+        new("tail-snapshot", TailFailover, SOLO, &[(Append, 1), (Compact, 1), (Snapshot, 1), (Campaign, 1)]),
         new(
             "tail-corruption",
             Repair,
@@ -452,7 +462,7 @@ fn list_long_tail_scenarios() -> Vec<Scenario> {
         .with_liveness(),
         new(
             "tail-forced-recovery",
-            Takeover,
+            TailFailover,
             SOLO,
             &[(Append, 1), (Retire, 1), (ForcedRecovery, 1), (HolderFailure, 1)],
         )
@@ -478,7 +488,7 @@ fn list_long_bypass_scenarios() -> Vec<Scenario> {
     let new = |name, setup, budgets| Scenario::new_with_tail(name, Repair, setup, budgets);
     vec![
         new("bypass-cut", PAIRED, &[(Bypass, 1), (Fence, 1), (Campaign, 1)]),
-        new("bypass-outage", PAIRED, &[(Bypass, 1), (Seal, 1), (Append, 1)]).with_witness_outage(),
+        new("bypass-outage", PAIRED, &[(Bypass, 1), (Close, 1), (Append, 1)]).with_witness_outage(),
         new("bypass-release-takeover", BYPASS, &[(Append, 1), (Pair, 1), (Campaign, 1)]),
         new("bypass-old-disk-takeover", BYPASS_WITH_LAG, &[(OldDisk, 1), (Campaign, 1)]),
         new("bypass-takeover", BYPASS, &[(Append, 1), (Read, 1), (Campaign, 1)]),

@@ -99,13 +99,13 @@ impl World {
         actions.extend((mode != CommitMode::Paired).then_some(Action::VerifyFence(index)));
         actions
             .extend(matches!(mode, CommitMode::Paired | CommitMode::Moving).then_some(Action::RefreshRegister(index)));
-        actions.push(if status.is_transferring_leadership {
-            Action::CancelTransfer(index)
+        actions.push(if status.is_handing_over_leadership {
+            Action::CancelHandover(index)
         } else {
             Action::Append(index)
         });
         actions.extend(matches!(mode, CommitMode::Paired | CommitMode::Moving).then_some(Action::Fence(index)));
-        actions.extend((status.group_state == GroupState::Paired).then_some(Action::Transfer(index)));
+        actions.extend((status.group_state == GroupState::Paired).then_some(Action::Handover(index)));
         for (follower, other) in self.nodes.iter().enumerate().filter(|(other, _)| *other != index) {
             let replica_id = other.get_replica_id();
             let is_peer = replica.get_peer() == Some(replica_id);

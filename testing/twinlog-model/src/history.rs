@@ -19,7 +19,7 @@ pub(crate) struct History {
     /// The epochs for which the store has accepted a fence.
     fences: BTreeSet<(Generation, Epoch)>,
     /// The terms in which the witness has voted for the peer of a survivor with a tail.
-    pub takeover_terms: BTreeSet<Term>,
+    pub tail_failover_terms: BTreeSet<Term>,
     /// The leader and the old pair of each move epoch.
     pub move_leaders: BTreeMap<(Generation, Epoch), (ReplicaId, Option<Pair>)>,
     /// The index up to which each tail has been durable.
@@ -44,7 +44,7 @@ impl History {
             committed: Vec::new(),
             led_terms: BTreeSet::new(),
             fences: BTreeSet::new(),
-            takeover_terms: BTreeSet::new(),
+            tail_failover_terms: BTreeSet::new(),
             move_leaders: BTreeMap::new(),
             tail_ends: BTreeMap::new(),
             protected_index: LogIndex(0),
@@ -100,7 +100,7 @@ impl History {
         if written.holder.is_some()
             && written.voted_for.is_some_and(|vote| !written.replication_set.contains(vote.replica_id))
         {
-            self.takeover_terms.insert(written.term);
+            self.tail_failover_terms.insert(written.term);
         }
         let Some(previous) = previous.filter(|previous| previous.store_id == written.store_id) else { return Ok(()) };
         let is_vote_kept =

@@ -129,7 +129,7 @@ impl World {
         }
         // T7's limit: a replica that has taken over from a tail needs its fence.
         let mut last_terms = self.nodes.iter().map(|node| node.disk.summary.get_last_position().epoch.term);
-        if last_terms.any(|term| self.history.takeover_terms.contains(&term)) {
+        if last_terms.any(|term| self.history.tail_failover_terms.contains(&term)) {
             return Ok(());
         }
         Err(self.describe_stall("the connected pair does not commit without the witness"))
@@ -216,8 +216,8 @@ impl World {
                 (None, _) => Some(Action::Campaign(index, PeerHealth::Failed)),
             };
         };
-        if replica.get_status().is_transferring_leadership {
-            return Some(Action::CancelTransfer(index));
+        if replica.get_status().is_handing_over_leadership {
+            return Some(Action::CancelHandover(index));
         }
         let follower = peer.or_else(|| (0..self.nodes.len()).filter(|node| *node != index).find(is_in_service));
         let Some(follower) = follower.filter(|_| peer.is_some() || mode == CommitMode::Solo) else {

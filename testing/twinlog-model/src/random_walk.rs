@@ -28,7 +28,7 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
     draw(&[Budget::Append, Budget::Read], 1.0, 25.0);
     draw(&[Budget::Campaign, Budget::Fence], 1.0, 12.0);
     draw(&[Budget::Learner], 0.6, 10.0);
-    draw(&[Budget::Transfer], 0.3, 20.0);
+    draw(&[Budget::Handover], 0.3, 20.0);
     draw(&[Budget::Compact, Budget::Snapshot], 0.3, 10.0);
     draw(&[Budget::CallTimeout], 0.6, 30.0);
     draw(&[Budget::Disconnect], 0.5, 5.0);
@@ -49,14 +49,14 @@ fn draw_weights(random: &mut StdRng, uses_tails: bool) -> [f64; Budget::COUNT] {
     if uses_tails {
         draw(&[Budget::HolderChange], 0.8, 5.0);
         draw(&[Budget::HolderFailure], 0.4, 30.0);
-        draw(&[Budget::Seal], 0.3, 1.0);
+        draw(&[Budget::Close], 0.3, 1.0);
         draw(&[Budget::TailDeletion], 0.7, 20.0);
         draw(&[Budget::Bypass], 0.5, 30.0);
     }
     weights[Budget::FenceRenewal as usize] = weights[Budget::RecheckFence as usize] / 2.0;
     weights[Budget::Backfill as usize] = weights[Budget::TailDeletion as usize];
     weights[Budget::HolderCopy as usize] = weights[Budget::HolderFailure as usize] / 10.0;
-    weights[Budget::TakeoverConsent as usize] = weights[Budget::HolderChange as usize];
+    weights[Budget::TailFailoverConsent as usize] = weights[Budget::HolderChange as usize];
     weights[Budget::Resignation as usize] = weights[Budget::HolderChange as usize] / 2.0;
     weights[Budget::TimeMark as usize] = weights[Budget::HolderFailure as usize] / 4.0;
     weights[Budget::LostGeneration as usize] = weights[Budget::Retire as usize];
@@ -75,7 +75,7 @@ pub fn check_random_walk(seed: u64, uses_tails: bool) -> Result<(), Counterexamp
         initial_world.apply_setup(WITH_LEARNER).expect("a healthy group breaks no property");
     }
     if uses_tails {
-        let tail_use = [TailUse::Repair, TailUse::Repair, TailUse::Takeover][random.random_range(0..3)];
+        let tail_use = [TailUse::Repair, TailUse::Repair, TailUse::TailFailover][random.random_range(0..3)];
         initial_world.add_holders(2, tail_use);
     }
     let weights = draw_weights(&mut random, uses_tails);

@@ -22,7 +22,7 @@ pub struct World {
     pub max_batch_size: u64,
     /// Whether a failed compare-and-swap returns the current value, as etcd does and an object store does not.
     pub returns_value_on_conflict: bool,
-    /// Whether a holder ignores a peer's seal while the leader's process runs (T3). Safety must not depend on that.
+    /// Whether a holder ignores a peer's close while the leader's process runs (T3). Safety must not depend on that.
     pub holders_hear_leaders: bool,
     pub(crate) nodes: Vec<Arc<Node>>,
     pub(crate) holders: Vec<Arc<HolderNode>>,
@@ -125,10 +125,10 @@ impl World {
                 self.call_replica(node, Replica::replace_holder)
             }
             Action::ReportHolderFailure(node) => self.call_replica(node, Replica::handle_holder_failure),
-            Action::AllowTakeover(node) => {
-                // This ends the actions that are safe only without a takeover.
-                self.tail_use = TailUse::Takeover;
-                self.call_replica(node, Replica::allow_takeover)
+            Action::AllowTailFailover(node) => {
+                // This ends the actions that are safe only without a tail failover.
+                self.tail_use = TailUse::TailFailover;
+                self.call_replica(node, Replica::allow_tail_failover)
             }
             Action::Holder(index, action) => self.apply_holder_action(index, action),
             Action::Backfill(node) => self.send_backfill(node),
@@ -195,8 +195,8 @@ impl World {
                 replica.append_command(context, Bytes::from_static(b"time")).map(|_| replica.declare_time_mark())
             }),
             Action::Read(node) => self.start_read(node),
-            Action::Transfer(node) => self.call_replica(node, Replica::transfer_leadership),
-            Action::CancelTransfer(node) => self.call_replica(node, Replica::cancel_leadership_transfer),
+            Action::Handover(node) => self.call_replica(node, Replica::hand_over_leadership),
+            Action::CancelHandover(node) => self.call_replica(node, Replica::cancel_handover),
             Action::RecordRejoin(node) => self.call_replica(node, Replica::record_rejoin),
             Action::RefreshRegister(node) => self.call_replica(node, Replica::refresh_register),
             Action::VerifyFence(node) => self.call_replica(node, Replica::verify_fence),

@@ -130,9 +130,9 @@ impl Simulation {
         Ok(!reports.is_empty())
     }
 
-    /// Sets `transfer_bytes_per_second` for the processes that start from now on.
+    /// Sets `state_sync_bytes_per_second` for the processes that start from now on.
     pub fn set_transfer_rate(&mut self, bytes_per_second: u64) {
-        self.config.storage.transfer_bytes_per_second = bytes_per_second;
+        self.config.storage.state_sync_bytes_per_second = bytes_per_second;
     }
 
     /// Gives up the records that leaders keep for a repair, as the runbook says for a full disk.

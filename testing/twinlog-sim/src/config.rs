@@ -126,7 +126,7 @@ impl SimulationConfig {
         shard.catch_up_bytes_per_second = choose(random, &[64 << 10, 64 << 20]);
         shard.bulk_transfer_threshold_bytes = choose(random, &[256, 4 << 10, 1 << 20]);
         config.storage.checkpoint_bytes = choose(random, &[2 << 10, 8 << 10]);
-        config.storage.transfer_bytes_per_second = choose(random, &[128 << 10, 400 << 20]);
+        config.storage.state_sync_bytes_per_second = choose(random, &[128 << 10, 400 << 20]);
         config.retention.max_bytes = choose(random, &[0, 0, 4 << 10]);
         config.retention.max_age_ms = choose(random, &[0, 0, 1000, 4000]);
         config.shard.max_clock_offset = Duration::from_millis(choose(random, &[20, 20, 500]));

@@ -66,7 +66,7 @@ impl Simulation {
 
     pub(crate) fn is_catch_up_throttled(&self) -> bool {
         let catch_up_rate =
-            self.config.shard.catch_up_bytes_per_second.min(self.config.storage.transfer_bytes_per_second);
+            self.config.shard.catch_up_bytes_per_second.min(self.config.storage.state_sync_bytes_per_second);
         catch_up_rate < THROTTLED_BYTES_PER_SECOND
     }
 

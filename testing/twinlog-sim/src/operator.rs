@@ -108,7 +108,7 @@ impl Simulation {
     pub fn take_over_from_tails(&mut self) -> Result<Vec<u32>, Violation> {
         let (reports, mut groups) = (self.collect_reports()?, Vec::new());
         for node_id in 0..self.config.node_count {
-            for plan in twinlog_cluster::plan_takeovers(self.get_metadata(), &reports, node_id, |_| true) {
+            for plan in twinlog_cluster::plan_tail_failovers(self.get_metadata(), &reports, node_id, |_| true) {
                 let request = twinlog_proto::v1::TakeOverFromTailRequest { group: plan.group, check_only: false };
                 groups.extend(self.call_admin(node_id, AdminRequest::TakeOverFromTail(request))?.map(|_| plan.group));
             }

@@ -31,7 +31,8 @@ pub fn run_rejoin_seed(seed: u64) -> Result<RunSummary, Violation> {
         if random.random_ratio(1, 3) {
             config.draw_transfer_load();
         }
-        RejoinCheck { simulation: Simulation::start(config)?, random, takeover_terms: BTreeSet::new() }.run_schedule()
+        RejoinCheck { simulation: Simulation::start(config)?, random, tail_failover_terms: BTreeSet::new() }
+            .run_schedule()
     })
 }
 
@@ -39,7 +40,7 @@ struct RejoinCheck {
     simulation: Simulation,
     random: SmallRng,
     /// Each group and term in which the witness has voted for the peer of a survivor with a tail.
-    takeover_terms: BTreeSet<(u32, Term)>,
+    tail_failover_terms: BTreeSet<(u32, Term)>,
 }
 
 impl RejoinCheck {
@@ -114,7 +115,7 @@ impl RejoinCheck {
             let has_foreign_vote =
                 register.voted_for.is_some_and(|vote| !register.replication_set.contains(vote.replica_id));
             if register.holder.is_some() && has_foreign_vote {
-                self.takeover_terms.insert((group, register.term));
+                self.tail_failover_terms.insert((group, register.term));
             }
         }
         registers
@@ -129,7 +130,7 @@ impl RejoinCheck {
         })?;
         // The limit of T7: a replica that has taken over from a tail needs its fence.
         let has_taken_over = self.simulation.list_replicas(group).any(|(_, replica)| {
-            self.takeover_terms.contains(&(group, replica.get_log().get_last_position().epoch.term))
+            self.tail_failover_terms.contains(&(group, replica.get_log().get_last_position().epoch.term))
         });
         self.simulation.statistics.add_count("limit_unfenced_takeover", u64::from(!is_served && has_taken_over));
         require!(

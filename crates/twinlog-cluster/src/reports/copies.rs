@@ -146,7 +146,7 @@ mod tests {
     use crate::test_support::{
         add_retained_tail, create_healthy_reports, create_lost_survivor, create_metadata, get_node,
     };
-    use crate::{plan_takeovers, summarize_reports};
+    use crate::{plan_tail_failovers, summarize_reports};
 
     fn locate_copies(metadata: &ClusterMetadata, reports: &NodeReports) -> GroupCopies {
         CopyIndex::new(metadata, reports).locate_copies(0, &index_replicas(metadata, reports)[0])
@@ -211,7 +211,7 @@ mod tests {
             let group = summarize_reports(&metadata, &reports).unavailable_groups.remove(0);
             assert_eq!(group.action.contains("loses no write"), is_promised, "{group:?}");
             assert_eq!(group.reason.contains("has every acknowledged write"), is_promised, "{group:?}");
-            assert_eq!(plan_takeovers(&metadata, &reports, 4, |_| true).len(), usize::from(is_promised));
+            assert_eq!(plan_tail_failovers(&metadata, &reports, 4, |_| true).len(), usize::from(is_promised));
         }
     }
 }

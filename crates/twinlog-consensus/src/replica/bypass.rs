@@ -24,8 +24,8 @@ impl Replica {
         if self.is_bypassing_peer() {
             return Ok(());
         }
-        if leadership.transfer.is_some() {
-            return Err(RequestError::TransferInProgress);
+        if leadership.handover.is_some() {
+            return Err(RequestError::HandoverInProgress);
         }
         if !matches!(leadership.mode, CommitMode::Paired | CommitMode::Solo) {
             return Err(RequestError::FenceInProgress);

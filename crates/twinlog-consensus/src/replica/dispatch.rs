@@ -100,7 +100,7 @@ impl Replica {
             MessageBody::SynchronizeReply(reply) => self.handle_synchronize_reply(context, sender, &reply),
             MessageBody::Verified => self.handle_verified(context, sender),
 
-            MessageBody::TransferLeadership => self.handle_transfer_request(sender_id),
+            MessageBody::HandOverLeadership => self.handle_handover_request(sender_id),
             MessageBody::Unavailable => {}
         }
         // A peer that lost an election can depose a leader with its term alone, and then nobody leads.

@@ -19,7 +19,7 @@ impl Replica {
             commit_mode: self.get_commit_mode(),
             learner: self.get_learner(),
             verification: self.hard_state.verification,
-            is_transferring_leadership: self.get_leadership().is_ok_and(|leadership| leadership.transfer.is_some()),
+            is_handing_over_leadership: self.get_leadership().is_ok_and(|leadership| leadership.handover.is_some()),
             blocked_reason: self.get_blocked_reason(),
             register_error: self.witness.error,
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Replica, move_epochs::MovePhase, reads::ReadRounds, tail_epochs::TailWriter, transfer::TransferPhase};
+use super::{Replica, handover::HandoverPhase, move_epochs::MovePhase, reads::ReadRounds, tail_epochs::TailWriter};
 use crate::{
     Acknowledgement, Append, BootId, CommitMode, Context, Defect, Entries, Entry, EntryPayload, Epoch,
     FollowerProgress, LogIndex, LogPosition, Message, MessageBody, MonotonicTime, NodeId, Output, ProcessId, ReplicaId,
@@ -42,7 +42,7 @@ pub(super) struct Leadership {
     pub peer: Option<Follower>,
     pub learner: Option<Follower>,
     pub reads: ReadRounds,
-    pub transfer: Option<TransferPhase>,
+    pub handover: Option<HandoverPhase>,
     /// The fresh paired epoch whose commit allows one attempt to create the register (R13).
     pub rebuild_epoch: Option<Epoch>,
     last_session: u64,
@@ -102,15 +102,15 @@ impl Leadership {
             peer: peer.map(Follower::new),
             learner: None,
             reads: ReadRounds::default(),
-            transfer: None,
+            handover: None,
             rebuild_epoch: None,
             last_session: 0,
         }
     }
 
-    /// Returns whether no register call or transfer waits for a flush or an acknowledgement.
+    /// Returns whether no register call or handover waits for a flush or an acknowledgement.
     pub fn is_converged(&self) -> bool {
-        (self.is_register_paired || self.mode == CommitMode::Solo) && self.transfer.is_none()
+        (self.is_register_paired || self.mode == CommitMode::Solo) && self.handover.is_none()
     }
 
     /// Returns the last entry that the leader of a tail epoch may send to a follower. After a revert with its memory it
@@ -166,8 +166,8 @@ impl Leadership {
 impl Replica {
     /// Appends a command to a leader's log in any commit mode, and returns its index. Sends nothing.
     pub fn append_command(&mut self, context: &mut Context, command: Bytes) -> Result<LogIndex, RequestError> {
-        if self.get_leadership()?.transfer.is_some() {
-            return Err(RequestError::TransferInProgress);
+        if self.get_leadership()?.handover.is_some() {
+            return Err(RequestError::HandoverInProgress);
         }
         let LogPosition { epoch, index: last_index } = self.log.get_last_position();
         let index = last_index.get_next();

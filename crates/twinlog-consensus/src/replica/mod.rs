@@ -6,6 +6,7 @@ mod durability;
 mod election;
 mod follower;
 mod forced_recovery;
+mod handover;
 mod inspection;
 mod leader;
 mod move_epochs;
@@ -19,7 +20,6 @@ mod store_loss;
 mod subterm;
 mod tail_epochs;
 mod tail_recovery;
-mod transfer;
 mod two_copies;
 mod validation;
 mod voting;
@@ -71,8 +71,8 @@ pub struct Replica {
     tail_recovery: Option<Box<TailRecovery>>,
     former_tails: Option<Box<FormerTails>>,
     tail_use: TailUse,
-    /// The tail from which an operator has allowed a takeover.
-    takeover_tail_id: Option<Box<TailId>>,
+    /// The tail from which an operator has allowed a tail failover.
+    failover_tail_id: Option<Box<TailId>>,
     /// The minimum generation of a forced recovery in progress (R12).
     recovery_generation: Option<Generation>,
     /// The time after which that recovery is abandoned.
@@ -103,7 +103,7 @@ impl Replica {
             tail_recovery: None,
             former_tails: None,
             tail_use: TailUse::default(),
-            takeover_tail_id: None,
+            failover_tail_id: None,
             recovery_generation: None,
             recovery_deadline: MonotonicTime(u64::MAX),
             recovery_tails: Vec::new(),
@@ -143,7 +143,7 @@ impl Replica {
         // The campaign may have ended, or have turned to the witness.
         self.advance_tail_recovery(context);
         self.advance_subterm(context);
-        self.advance_transfer(context);
+        self.advance_handover(context);
         self.recheck_invalid_register(context);
     }
 

@@ -40,7 +40,7 @@ impl Replica {
         else {
             return;
         };
-        let request = Box::new(TailRequest::new_seal(self.get_own_tail_id()));
+        let request = Box::new(TailRequest::new_close_request(self.get_own_tail_id()));
         context.outputs.push(Output::SendToHolder { holder: holder.replica_id, request });
         self.step_down(context);
         // A release would let a pair commit entries that a copy of this disk lacks.

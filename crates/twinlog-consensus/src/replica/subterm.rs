@@ -114,7 +114,7 @@ impl Replica {
         leadership.epoch_start_index = index;
         leadership.is_register_paired = false;
         leadership.must_verify_fence = false;
-        leadership.transfer = None;
+        leadership.handover = None;
         leadership.tail = holder.map(|holder| Box::new(TailWriter::new(holder, commit, bypassed_peer.is_some())));
         leadership.promotes_learner_after_fence = false;
         if mode != CommitMode::Paired {

@@ -292,7 +292,7 @@ impl Replica {
             tail.release = tail.release.min(Release::Due);
         }
         if self.get_awaited_holder().is_some_and(|holder| holder.node_id == node_id) {
-            self.request_seal(context);
+            self.request_tail_close(context);
         }
     }
 
@@ -308,12 +308,12 @@ impl Replica {
             return self.handle_tail_acknowledgement(context, acknowledgement);
         }
         self.process_input(context, |replica, context| match reply.body {
-            TailReplyBody::Sealed(sealed) => {
-                replica.handle_sealed_tail(context, sender.replica_id, reply.tail_id, *sealed);
+            TailReplyBody::Closed(closed) => {
+                replica.handle_closed_tail(context, sender.replica_id, reply.tail_id, *closed);
             }
-            TailReplyBody::SealRequested if replica.is_leader() => {}
-            TailReplyBody::SealRequested => {
-                let request = Box::new(TailRequest::new_seal(reply.tail_id));
+            TailReplyBody::CloseRequested if replica.is_leader() => {}
+            TailReplyBody::CloseRequested => {
+                let request = Box::new(TailRequest::new_close_request(reply.tail_id));
                 context.outputs.push(Output::SendToHolder { holder: sender.replica_id, request });
             }
             // The caller answers it, because only storage knows whether a repair needs the tail.

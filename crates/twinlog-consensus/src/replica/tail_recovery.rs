@@ -1,9 +1,9 @@
-//! A candidate seals the tail that the register names, appends its entries (T4), and is judged by it (T5).
+//! A candidate closes the tail that the register names, appends its entries (T4), and is judged by it (T5).
 
 use super::Replica;
 use crate::{
-    Context, Entries, Entry, LogIndex, LogPosition, Output, Register, ReplicaId, ReplicationSet, RequestError,
-    SealedTail, TailCheck, TailCheckResult, TailId, TailLocation, TailRequest, TailRequestBody, TailState,
+    ClosedTail, Context, Entries, Entry, LogIndex, LogPosition, Output, Register, ReplicaId, ReplicationSet,
+    RequestError, TailCheck, TailCheckResult, TailId, TailLocation, TailRequest, TailRequestBody, TailState,
     Verification,
 };
 
@@ -14,7 +14,7 @@ pub enum TailUse {
     #[default]
     Repair,
     /// The peer also takes over from a tail with commands.
-    Takeover,
+    TailFailover,
 }
 
 /// The recovery from the tail that the last register names. It lasts as long as the campaign or the forced recovery.
@@ -40,7 +40,7 @@ enum RecoveryPurpose {
     /// The survivor and the kept replica of a forced recovery append whatever the tail has.
     Repair,
     /// The peer appends only a tail that elects it.
-    Takeover { may_take_commands: bool },
+    TailFailover { may_take_commands: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +51,7 @@ enum RecoveryPhase {
     Skipped,
     /// The replica cannot or may not append the tail.
     Stopped(TailCheckResult),
-    /// The log ends at or after the end of the sealed tail.
+    /// The log ends at or after the end of the closed tail.
     Appended(TailState, TailCheckResult),
 }
 
@@ -61,10 +61,10 @@ impl Replica {
         self.tail_use = tail_use;
     }
 
-    /// Gives an operator's consent to a takeover from the tail that the replica checks now.
-    pub fn allow_takeover(&mut self, context: &mut Context) -> Result<(), RequestError> {
+    /// Gives an operator's consent to a tail failover from the tail that the replica checks now.
+    pub fn allow_tail_failover(&mut self, context: &mut Context) -> Result<(), RequestError> {
         let tail_id = self.tail_recovery.as_ref().ok_or(RequestError::NoTail)?.scope.tail_id;
-        self.process_input(context, |replica, _| replica.takeover_tail_id = Some(Box::new(tail_id)));
+        self.process_input(context, |replica, _| replica.failover_tail_id = Some(Box::new(tail_id)));
         Ok(())
     }
 
@@ -89,7 +89,7 @@ impl Replica {
         self.tail_recovery.as_ref().map_or(LogIndex(0), |recovery| recovery.commit_index)
     }
 
-    /// Returns the holder whose reply to a seal the replica awaits. Each change outputs `StatusChanged`.
+    /// Returns the holder whose reply to a close the replica awaits. Each change outputs `StatusChanged`.
     pub fn get_awaited_holder(&self) -> Option<ReplicaId> {
         let recovery = self.tail_recovery.as_ref()?;
         matches!(recovery.phase, RecoveryPhase::Fetching { .. }).then_some(recovery.scope.holder)
@@ -113,7 +113,7 @@ impl Replica {
         if scope != self.tail_recovery.as_ref().map(|recovery| recovery.scope) {
             let phase = RecoveryPhase::Fetching { after_index: self.commit_index, has_read_failed: false };
             self.tail_recovery = scope.map(|scope| Box::new(TailRecovery { scope, phase, commit_index: LogIndex(0) }));
-            self.request_seal(context);
+            self.request_tail_close(context);
             context.outputs.push(Output::StatusChanged);
         }
         // Uncommitted entries stay in memory, and a tail can be far larger than that.
@@ -125,23 +125,24 @@ impl Replica {
         }
     }
 
-    pub(super) fn request_seal(&self, context: &mut Context) {
+    pub(super) fn request_tail_close(&self, context: &mut Context) {
         if let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index, .. }, .. }) =
             self.tail_recovery.as_deref()
         {
-            let body = TailRequestBody::Seal { after_index, is_takeover: scope.purpose != RecoveryPurpose::Repair };
+            let body =
+                TailRequestBody::Close { after_index, is_tail_failover: scope.purpose != RecoveryPurpose::Repair };
             let request = Box::new(TailRequest { tail_id: scope.tail_id, body });
             context.outputs.push(Output::SendToHolder { holder: scope.holder, request });
         }
     }
 
-    /// A seal is permanent, so a reply holds whichever process it answers.
-    pub(super) fn handle_sealed_tail(
+    /// A close is permanent, so a reply holds whichever process it answers.
+    pub(super) fn handle_closed_tail(
         &mut self,
         context: &mut Context,
         sender: ReplicaId,
         tail_id: TailId,
-        sealed: SealedTail,
+        closed: ClosedTail,
     ) {
         let Some(&TailRecovery { scope, phase: RecoveryPhase::Fetching { after_index, .. }, .. }) =
             self.tail_recovery.as_deref()
@@ -149,27 +150,27 @@ impl Replica {
             return context.report_stale_message();
         };
         let is_expected = (scope.tail_id, scope.holder) == (tail_id, sender)
-            && (sealed.is_takeover || scope.purpose == RecoveryPurpose::Repair)
-            && (sealed.after_index == after_index || scope.log_end >= sealed.last);
-        match Entry::check_sequence(sealed.previous, &sealed.entries) {
+            && (closed.is_tail_failover || scope.purpose == RecoveryPurpose::Repair)
+            && (closed.after_index == after_index || scope.log_end >= closed.last);
+        match Entry::check_sequence(closed.previous, &closed.entries) {
             Ok(received_end) if is_expected => {
-                let phase = self.append_tail_part(context, scope, sealed, received_end);
+                let phase = self.append_tail_part(context, scope, closed, received_end);
                 self.enter_recovery_phase(context, phase);
             }
             _ => context.report_stale_message(),
         }
     }
 
-    /// Appends the new entries of `sealed`, which end at `received_end`, if the replica may. Returns the next phase.
+    /// Appends the new entries of `closed`, which end at `received_end`, if the replica may. Returns the next phase.
     fn append_tail_part(
         &mut self,
         context: &mut Context,
         scope: RecoveryScope,
-        sealed: SealedTail,
+        closed: ClosedTail,
         received_end: LogPosition,
     ) -> RecoveryPhase {
-        let result = self.check_sealed_tail(scope.tail_id, &sealed);
-        let SealedTail { after_index, state, commit, last, previous, mut entries, .. } = sealed;
+        let result = self.check_closed_tail(scope.tail_id, &closed);
+        let ClosedTail { after_index, state, commit, last, previous, mut entries, .. } = closed;
         let mut predecessor = scope.log_end;
         if scope.log_end >= last {
             entries = Entries::new();
@@ -187,7 +188,7 @@ impl Replica {
                 return RecoveryPhase::Stopped(result.max(TailCheckResult::Gap));
             }
         }
-        if let RecoveryPurpose::Takeover { may_take_commands } = scope.purpose {
+        if let RecoveryPurpose::TailFailover { may_take_commands } = scope.purpose {
             // The state covers the entries of the tail's own epoch.
             let earlier_count = entries.partition_point(|entry| entry.epoch < scope.tail_id.epoch);
             let has_commands = state.has_commands_with(&entries[..earlier_count]);
@@ -214,17 +215,17 @@ impl Replica {
     }
 
     /// Returns whether the tail has every committed entry after its base, or else why it may not.
-    fn check_sealed_tail(&self, tail_id: TailId, sealed: &SealedTail) -> TailCheckResult {
+    fn check_closed_tail(&self, tail_id: TailId, closed: &ClosedTail) -> TailCheckResult {
         // A restored leader can pair without a release, and the fence that it has forgotten can land afterwards. Once the
         // epoch has committed, the register and the node's record show such a restore.
         let is_verified = self.hard_state.verification == Verification::Verified;
-        let may_lack_paired_commits = sealed.commit.epoch < tail_id.epoch && !is_verified;
-        match sealed.state.verification {
+        let may_lack_paired_commits = closed.commit.epoch < tail_id.epoch && !is_verified;
+        match closed.state.verification {
             Verification::RolledBack => TailCheckResult::RolledBack,
-            _ if sealed.last.max(self.log.get_last_position()).epoch < tail_id.epoch => TailCheckResult::Missing,
+            _ if closed.last.max(self.log.get_last_position()).epoch < tail_id.epoch => TailCheckResult::Missing,
             Verification::Unverified => TailCheckResult::Unverified,
             // A verified peer would have flushed any paired epoch that has committed since the release (B4).
-            Verification::Verified if sealed.state.is_released && !(is_verified && self.is_bypassed_in(tail_id)) => {
+            Verification::Verified if closed.state.is_released && !(is_verified && self.is_bypassed_in(tail_id)) => {
                 TailCheckResult::Released
             }
             Verification::Verified if may_lack_paired_commits => TailCheckResult::Uncommitted,
@@ -303,9 +304,9 @@ impl Replica {
         let purpose = if is_forced || self.is_survivor() {
             RecoveryPurpose::Repair
         } else {
-            let has_consent = self.takeover_tail_id.as_deref() == Some(&tail_id);
-            let is_automatic = self.tail_use == TailUse::Takeover || self.is_bypassed_in(tail_id);
-            RecoveryPurpose::Takeover { may_take_commands: has_consent || is_automatic }
+            let has_consent = self.failover_tail_id.as_deref() == Some(&tail_id);
+            let is_automatic = self.tail_use == TailUse::TailFailover || self.is_bypassed_in(tail_id);
+            RecoveryPurpose::TailFailover { may_take_commands: has_consent || is_automatic }
         };
         let scope = RecoveryScope { tail_id, holder: register.holder?, log_end: self.log.get_last_position(), purpose };
         (is_needed && !self.disk.is_installing_snapshot()).then_some(scope)
@@ -335,7 +336,7 @@ impl Replica {
         match phase {
             // The caller repeats the request periodically.
             RecoveryPhase::Fetching { has_read_failed: true, .. } => {}
-            RecoveryPhase::Fetching { .. } => self.request_seal(context),
+            RecoveryPhase::Fetching { .. } => self.request_tail_close(context),
             _ => {
                 self.recovery_tails.pop();
                 self.resume_refused_witness_vote();

@@ -83,7 +83,7 @@ impl Replica {
                 "the holder is that of the log",
             ),
             (is_paired || !leadership.is_register_paired, "a solo subterm is not reported as paired"),
-            (is_paired || leadership.transfer.is_none(), "only a paired leader transfers"),
+            (is_paired || leadership.handover.is_none(), "only a paired leader transfers"),
         ])
     }
 }

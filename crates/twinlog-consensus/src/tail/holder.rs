@@ -10,7 +10,7 @@ use std::hash::{Hash, Hasher};
 use self::release::{EndedSession, Readers};
 pub use self::retention::TailSpace;
 use super::message::{
-    SealedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
+    ClosedTail, TailAcknowledgement, TailAppend, TailReply, TailReplyBody, TailRequest, TailRequestBody,
     extend_checksum,
 };
 use super::record_gate::{RecordGate, RecordPurpose};
@@ -21,11 +21,11 @@ use crate::{
 
 /// The environment of one call on a [`Holder`].
 pub struct HolderContext<'a> {
-    /// False if the disk is full. An append with entries then seals its tail.
+    /// False if the disk is full. An append with entries then closes its tail.
     pub has_space: bool,
     /// Returns how much of their budget the tails take.
     pub get_tail_space: &'a dyn Fn() -> TailSpace,
-    /// Returns whether the node hears this leader process. Only that replica can then seal its tails, and only then
+    /// Returns whether the node hears this leader process. Only that replica can then close its tails, and only then
     /// can they be trimmed.
     pub is_leader_healthy: &'a dyn Fn(ProcessId) -> bool,
     /// The holder appends to this. The caller must perform the outputs in order.
@@ -48,27 +48,27 @@ pub enum HolderOutput {
     CallRecord { key: TailKey, purpose: RecordPurpose },
 }
 
-/// A request for a part of a sealed tail, which waits for its entries.
+/// A request for a part of a closed tail, which waits for its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TailRead {
     pub recipient: ProcessId,
     pub key: TailKey,
     pub previous: LogPosition,
-    request: SealRequest,
+    request: CloseRequest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct SealRequest {
+struct CloseRequest {
     after_index: LogIndex,
-    is_takeover: bool,
+    is_tail_failover: bool,
 }
 
-/// The write of the node's record that follows a seal, and precedes any reply to the survivor's peer (T9).
+/// The write of the node's record that follows a close, and precedes any reply to the survivor's peer (T9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum TakeoverRecord {
+enum TailFailoverRecord {
     NotRequested,
     /// Has the last request, which the confirmation answers.
-    Pending(ProcessId, SealRequest),
+    Pending(ProcessId, CloseRequest),
     Confirmed,
 }
 
@@ -77,7 +77,7 @@ enum TakeoverRecord {
 pub struct TailInfo<'a> {
     pub key: TailKey,
     pub stored: &'a StoredTail,
-    /// The process that may append. `None` if the tail is sealed.
+    /// The process that may append. `None` if the tail is closed.
     pub leader: Option<ProcessId>,
     /// The scrub of this process has had an I/O error for the entries.
     pub is_unreadable: bool,
@@ -90,9 +90,9 @@ pub struct Holder {
     /// The result of this process's disk checks, which is the verification of a missing tail.
     disk_verification: Verification,
     tails: BTreeMap<TailKey, Tail>,
-    /// The highest tail of each group that this process has sealed. No append creates a tail up to that one.
-    sealed_tail_ids: BTreeMap<GroupId, TailId>,
-    /// The highest tail of each group that was sealed before its first append, and who has asked for it.
+    /// The highest tail of each group that this process has closed. No append creates a tail up to that one.
+    closed_tail_ids: BTreeMap<GroupId, TailId>,
+    /// The highest tail of each group that was closed before its first append, and who has asked for it.
     missing_tail_readers: BTreeMap<GroupId, (TailId, Readers)>,
     writes: PendingWrites,
     /// The groups whose missing tails may have been destroyed by corruption.
@@ -102,11 +102,11 @@ pub struct Holder {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Tail {
     stored: StoredTail,
-    /// `None` if the tail is sealed. It is not durable, so a restart seals every tail.
+    /// `None` if the tail is closed. It is not durable, so a restart closes every tail.
     session: Option<Session>,
-    /// Set if this process has sealed the tail.
+    /// Set if this process has closed the tail.
     ended_session: Option<Box<EndedSession>>,
-    takeover_record: TakeoverRecord,
+    tail_failover_record: TailFailoverRecord,
     /// This process has received the first entry of the tail's epoch, which is a bypass epoch.
     is_bypass: bool,
     /// The leader whose prefill has created the tail, which no register names.
@@ -184,16 +184,16 @@ impl HolderContext<'_> {
         self.outputs.push(HolderOutput::Send { recipient, group_id: key.group_id, reply });
     }
 
-    fn send_sealed_tail(&mut self, read: TailRead, stored: &StoredTail, entries: Entries) {
-        let TailRead { recipient, key, previous, request: SealRequest { after_index, is_takeover } } = read;
+    fn send_closed_tail(&mut self, read: TailRead, stored: &StoredTail, entries: Entries) {
+        let TailRead { recipient, key, previous, request: CloseRequest { after_index, is_tail_failover } } = read;
         let (state, commit, last) = (stored.state, stored.commit, stored.get_last_position());
-        let sealed = SealedTail { after_index, is_takeover, state, commit, last, previous, entries };
-        self.send_reply(recipient, key, TailReplyBody::Sealed(Box::new(sealed)));
+        let closed = ClosedTail { after_index, is_tail_failover, state, commit, last, previous, entries };
+        self.send_reply(recipient, key, TailReplyBody::Closed(Box::new(closed)));
     }
 }
 
 impl Holder {
-    /// Restores the holder of process `boot_id` from the durable `tails`, which are sealed from here on.
+    /// Restores the holder of process `boot_id` from the durable `tails`, which are closed from here on.
     ///
     /// `disk_verification` is that of `RecoveredState`. It is `RolledBack` if corruption may have destroyed a write of any
     /// tail. The restart marker must not vouch for the disk until the writes that this outputs are durable.
@@ -203,13 +203,13 @@ impl Holder {
         tails: impl IntoIterator<Item = (TailKey, StoredTail)>,
         disk_verification: Verification,
     ) -> Self {
-        let tails = tails.into_iter().map(|(key, stored)| (key, Tail::new_sealed(stored))).collect();
+        let tails = tails.into_iter().map(|(key, stored)| (key, Tail::new_closed_reply(stored))).collect();
         let mut holder = Self {
             boot_id,
             disk_verification,
             corrupt_group_ids: BTreeSet::new(),
             tails,
-            sealed_tail_ids: BTreeMap::new(),
+            closed_tail_ids: BTreeMap::new(),
             missing_tail_readers: BTreeMap::new(),
             writes: PendingWrites::default(),
         };
@@ -242,7 +242,7 @@ impl Holder {
         }
     }
 
-    /// Reports that entries of the tail of `key` are corrupt, which seals it and makes it old.
+    /// Reports that entries of the tail of `key` are corrupt, which closes it and makes it old.
     pub fn invalidate_tail(&mut self, context: &mut HolderContext, key: TailKey) {
         self.end_session(context, key);
         self.lower_verification(context, key, Verification::RolledBack);
@@ -251,13 +251,13 @@ impl Holder {
     /// Reports an I/O error for entries of the tail of `key`. A running leader then starts and backfills another tail.
     pub fn handle_unreadable_tail(&mut self, context: &mut HolderContext, key: TailKey) {
         self.tails.entry(key).and_modify(|tail| tail.is_unreadable = true);
-        self.seal_tail(context, key);
+        self.close_tail(context, key);
     }
 
     /// Like [`Self::handle_unreadable_tail`], for entries that storage can still read, so the tail stays complete.
     pub fn handle_degraded_tail(&mut self, context: &mut HolderContext, key: TailKey) {
         self.tails.entry(key).and_modify(|tail| tail.is_degraded = true);
-        self.seal_tail(context, key);
+        self.close_tail(context, key);
     }
 
     /// Answers `read` with `entries`, which are empty after an I/O error. `None` means that the first is corrupt.
@@ -267,12 +267,12 @@ impl Holder {
         }
         match (self.get_tail(read.key).filter(|tail| tail.stored.base <= read.previous), entries) {
             // The entries were trimmed or deleted during the read.
-            (None, _) => self.handle_seal(context, read.recipient, read.key, read.request),
-            (Some(tail), Some(entries)) => context.send_sealed_tail(read, tail.stored, entries),
+            (None, _) => self.handle_close_request(context, read.recipient, read.key, read.request),
+            (Some(tail), Some(entries)) => context.send_closed_tail(read, tail.stored, entries),
             // The commit position still shows a restored survivor, and an intact one has it.
             (Some(TailInfo { stored: &StoredTail { commit, state, .. }, .. }), None) => {
                 let read = TailRead { previous: commit, ..read };
-                context.send_sealed_tail(read, &StoredTail::new(commit, state), Entries::new());
+                context.send_closed_tail(read, &StoredTail::new(commit, state), Entries::new());
             }
         }
     }
@@ -288,8 +288,8 @@ impl Holder {
         let key = TailKey { group_id, tail_id: request.tail_id };
         match request.body {
             TailRequestBody::Append(append) => self.handle_append(context, sender, key, append),
-            TailRequestBody::Seal { after_index, is_takeover } => {
-                self.handle_seal(context, sender, key, SealRequest { after_index, is_takeover })
+            TailRequestBody::Close { after_index, is_tail_failover } => {
+                self.handle_close_request(context, sender, key, CloseRequest { after_index, is_tail_failover })
             }
             TailRequestBody::Release(release) => self.handle_release(context, sender, key, release),
             TailRequestBody::Prefill { previous, entries } => {
@@ -329,11 +329,11 @@ impl Holder {
 
     /// Reports the success of a [`HolderOutput::CallRecord`].
     pub fn handle_record_confirmed(&mut self, context: &mut HolderContext, key: TailKey, purpose: RecordPurpose) {
-        let Some(Tail { stored, session, takeover_record, .. }) = self.tails.get_mut(&key) else { return };
-        if matches!(purpose, RecordPurpose::Takeover | RecordPurpose::BypassTakeover) {
-            if let TakeoverRecord::Pending(sender, request) = *takeover_record {
-                *takeover_record = TakeoverRecord::Confirmed;
-                self.handle_seal(context, sender, key, request);
+        let Some(Tail { stored, session, tail_failover_record, .. }) = self.tails.get_mut(&key) else { return };
+        if matches!(purpose, RecordPurpose::TailFailover | RecordPurpose::BypassTailFailover) {
+            if let TailFailoverRecord::Pending(sender, request) = *tail_failover_record {
+                *tail_failover_record = TailFailoverRecord::Confirmed;
+                self.handle_close_request(context, sender, key, request);
             }
         } else if let Some(session) = session.as_mut().filter(|session| session.gate.is_some()) {
             session.gate.take_if(|gate| gate.complete_call(purpose));
@@ -342,27 +342,27 @@ impl Holder {
     }
 
     /// Makes the tail of `key` reject every further append, and tells its leader. This is safe at any time.
-    pub fn seal_tail(&mut self, context: &mut HolderContext, key: TailKey) {
+    pub fn close_tail(&mut self, context: &mut HolderContext, key: TailKey) {
         self.end_session(context, key);
         if let Some(Tail { stored, .. }) = self.tails.get(&key)
             && stored.state.verification == Verification::Verified
-            && !stored.state.is_sealed
+            && !stored.state.is_closed
         {
-            self.update_tail(context, key, stored.base, TailState { is_sealed: true, ..stored.state }, Entries::new());
+            self.update_tail(context, key, stored.base, TailState { is_closed: true, ..stored.state }, Entries::new());
         }
     }
 
-    /// Seals each open tail for whose leader `is_selected` returns true.
-    pub fn seal_open_tails(&mut self, context: &mut HolderContext, is_selected: impl Fn(ProcessId) -> bool) {
+    /// Closes each open tail for whose leader `is_selected` returns true.
+    pub fn close_open_tails(&mut self, context: &mut HolderContext, is_selected: impl Fn(ProcessId) -> bool) {
         let tails = self.iterate_tails().filter(|tail| tail.leader.is_some_and(&is_selected));
         for key in tails.map(|tail| tail.key).collect::<Vec<_>>() {
-            self.seal_tail(context, key);
+            self.close_tail(context, key);
         }
     }
 
     fn end_session(&mut self, context: &mut HolderContext, key: TailKey) {
-        let sealed_tail_id = self.sealed_tail_ids.entry(key.group_id).or_default();
-        *sealed_tail_id = key.tail_id.max(*sealed_tail_id);
+        let closed_tail_id = self.closed_tail_ids.entry(key.group_id).or_default();
+        *closed_tail_id = key.tail_id.max(*closed_tail_id);
         if let Some(tail) = self.tails.get_mut(&key)
             && let Some(mut session) = tail.session.take()
         {
@@ -391,8 +391,8 @@ impl Holder {
     fn save_disk_verification(&mut self, context: &mut HolderContext) {
         for key in self.tails.keys().copied().collect::<Vec<_>>() {
             if self.disk_verification == Verification::Verified {
-                self.seal_tail(context, key);
-            } else if self.disk_verification == Verification::RolledBack || !self.tails[&key].stored.state.is_sealed {
+                self.close_tail(context, key);
+            } else if self.disk_verification == Verification::RolledBack || !self.tails[&key].stored.state.is_closed {
                 self.lower_verification(context, key, self.disk_verification);
             }
         }
@@ -409,7 +409,7 @@ impl Holder {
     fn may_create_tail(&self, key: TailKey, holder_boot_id: BootId) -> bool {
         !self.tails.contains_key(&key)
             && holder_boot_id == self.boot_id
-            && self.sealed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
+            && self.closed_tail_ids.get(&key.group_id) < Some(&key.tail_id)
     }
 
     fn handle_append(&mut self, context: &mut HolderContext, leader: ProcessId, key: TailKey, append: TailAppend) {
@@ -440,7 +440,7 @@ impl Holder {
             && commit.index <= previous.index
             && Entry::check_sequence(previous, &entries).is_ok();
         let stored_count = stored.get_last_position().index.0.checked_sub(previous.index.0);
-        let Some(stored_count) = stored_count.filter(|_| is_acceptable) else { return self.seal_tail(context, key) };
+        let Some(stored_count) = stored_count.filter(|_| is_acceptable) else { return self.close_tail(context, key) };
 
         // Any other append is a repetition, or comes from a leader that was reverted with its memory. The checksum in
         // the acknowledgement tells that leader.
@@ -528,7 +528,7 @@ impl Holder {
         let Some(Tail { stored, session, .. }) = self.tails.get_mut(&key) else { return };
         let commit = stored.commit;
         if !stored.apply_update(base, commit, state, &entries) {
-            return self.seal_tail(context, key);
+            return self.close_tail(context, key);
         }
         let acknowledgement = session.as_ref().map(|session| {
             let acknowledgement = TailAcknowledgement {
@@ -554,24 +554,30 @@ impl Holder {
     }
 
     /// The reply waits for no flush: what a crash could remove from it was never acknowledged, and now never will be.
-    fn handle_seal(&mut self, context: &mut HolderContext, sender: ProcessId, key: TailKey, request: SealRequest) {
+    fn handle_close_request(
+        &mut self,
+        context: &mut HolderContext,
+        sender: ProcessId,
+        key: TailKey,
+        request: CloseRequest,
+    ) {
         let leader = self.get_tail(key).and_then(|tail| tail.leader);
         if let Some(leader) = leader
             && leader.replica_id != sender.replica_id
             && (context.is_leader_healthy)(leader)
         {
-            return context.send_reply(leader, key, TailReplyBody::SealRequested);
+            return context.send_reply(leader, key, TailReplyBody::CloseRequested);
         }
-        self.seal_for_reader(context, key, sender);
-        if request.is_takeover
-            && let Some(Tail { stored, takeover_record, is_bypass, .. }) = self.tails.get_mut(&key)
+        self.close_tail_for_reader(context, key, sender);
+        if request.is_tail_failover
+            && let Some(Tail { stored, tail_failover_record, is_bypass, .. }) = self.tails.get_mut(&key)
             && stored.state.verification == Verification::Verified
-            && *takeover_record != TakeoverRecord::Confirmed
+            && *tail_failover_record != TailFailoverRecord::Confirmed
         {
-            if std::mem::replace(takeover_record, TakeoverRecord::Pending(sender, request))
-                == TakeoverRecord::NotRequested
+            if std::mem::replace(tail_failover_record, TailFailoverRecord::Pending(sender, request))
+                == TailFailoverRecord::NotRequested
             {
-                let purpose = if *is_bypass { RecordPurpose::BypassTakeover } else { RecordPurpose::Takeover };
+                let purpose = if *is_bypass { RecordPurpose::BypassTailFailover } else { RecordPurpose::TailFailover };
                 context.outputs.push(HolderOutput::CallRecord { purpose, key });
             }
             return;
@@ -585,7 +591,7 @@ impl Holder {
         let read =
             TailRead { recipient: sender, key, request, previous: stored.find_nearest_position(request.after_index) };
         if read.previous == stored.get_last_position() {
-            context.send_sealed_tail(read, stored, Entries::new());
+            context.send_closed_tail(read, stored, Entries::new());
         } else {
             context.outputs.push(HolderOutput::ReadEntries(read));
         }
@@ -616,15 +622,15 @@ impl Tail {
         }
         let gate = (!state.has_commands_with(first_entries)).then(|| Box::new(RecordGate::new(acknowledgement)));
         let stored = StoredTail::new(base, state);
-        Self { session: Some(Session { leader, checksum, acknowledgement, gate }), ..Self::new_sealed(stored) }
+        Self { session: Some(Session { leader, checksum, acknowledgement, gate }), ..Self::new_closed_reply(stored) }
     }
 
-    fn new_sealed(stored: StoredTail) -> Self {
+    fn new_closed_reply(stored: StoredTail) -> Self {
         Self {
             stored,
             session: None,
             ended_session: None,
-            takeover_record: TakeoverRecord::NotRequested,
+            tail_failover_record: TailFailoverRecord::NotRequested,
             is_bypass: false,
             prefill_sender: None,
             is_unreadable: false,

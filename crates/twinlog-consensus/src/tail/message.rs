@@ -14,9 +14,9 @@ pub struct TailRequest {
 }
 
 impl TailRequest {
-    /// Returns the request that seals a tail and asks for none of its entries.
-    pub fn new_seal(tail_id: TailId) -> Self {
-        Self { tail_id, body: TailRequestBody::Seal { after_index: LogIndex(u64::MAX), is_takeover: false } }
+    /// Returns the request that closes a tail and asks for none of its entries.
+    pub fn new_close_request(tail_id: TailId) -> Self {
+        Self { tail_id, body: TailRequestBody::Close { after_index: LogIndex(u64::MAX), is_tail_failover: false } }
     }
 }
 
@@ -24,11 +24,11 @@ impl TailRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TailRequestBody {
     Append(TailAppend),
-    /// Seals the tail (T3), and asks for its entries after `after_index`.
-    Seal {
+    /// Closes the tail (T3), and asks for its entries after `after_index`.
+    Close {
         after_index: LogIndex,
         /// The sender is not the survivor, and would be elected on the evidence of the reply (T5).
-        is_takeover: bool,
+        is_tail_failover: bool,
     },
     /// The register has reached the ID of this request, so it can name no earlier tail any more (T8).
     DeleteEarlierTails {
@@ -53,7 +53,7 @@ pub enum TailRequestBody {
     Delete {
         last: LogPosition,
     },
-    /// From version 6: seals and releases a tail to which the sender no longer appends (T7). A refusal gets no reply.
+    /// From version 6: closes and releases a tail to which the sender no longer appends (T7). A refusal gets no reply.
     Release(TailRelease),
 }
 
@@ -64,7 +64,7 @@ pub struct TailRelease {
     pub holder_boot_id: BootId,
     /// The base of the tail, if no append has arrived.
     pub base: LogPosition,
-    /// The process with which the sender will pair. It may have read the sealed tail.
+    /// The process with which the sender will pair. It may have read the closed tail.
     pub peer_replica_id: ReplicaId,
     pub peer_boot_id: BootId,
 }
@@ -104,9 +104,9 @@ pub enum TailReplyBody {
     Acknowledge(TailAcknowledgement),
     /// The tail accepts no further append, so its leader needs a new epoch (T6).
     Rejected,
-    Sealed(Box<SealedTail>),
-    /// Another replica asks for the tail. A recipient that no longer leads answers with [`TailRequest::new_seal`] (T3).
-    SealRequested,
+    Closed(Box<ClosedTail>),
+    /// Another replica asks for the tail. A recipient that no longer leads answers with [`TailRequest::new_close_request`] (T3).
+    CloseRequested,
     /// From version 6: no register can name the tail, which ends at `last`. The holder keeps it until a leader answers (T8).
     DeletionQuery {
         last: LogPosition,
@@ -134,12 +134,12 @@ pub struct TailAcknowledgement {
     pub is_delayed: bool,
 }
 
-/// A part of a sealed tail. A missing tail has no entries, and the default positions.
+/// A part of a closed tail. A missing tail has no entries, and the default positions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SealedTail {
+pub struct ClosedTail {
     /// The values in the request.
     pub after_index: LogIndex,
-    pub is_takeover: bool,
+    pub is_tail_failover: bool,
     pub state: TailState,
     /// The highest position that the holder knows to be committed.
     pub commit: LogPosition,

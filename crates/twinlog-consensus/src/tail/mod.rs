@@ -9,7 +9,7 @@ mod stored;
 
 pub use holder::{Holder, HolderContext, HolderOutput, TailInfo, TailRead, TailSpace};
 pub use message::{
-    SealedTail, TailAcknowledgement, TailAppend, TailRelease, TailReply, TailReplyBody, TailRequest, TailRequestBody,
+    ClosedTail, TailAcknowledgement, TailAppend, TailRelease, TailReply, TailReplyBody, TailRequest, TailRequestBody,
 };
 pub use record_gate::RecordPurpose;
 pub use stored::{StoredTail, TailId, TailKey, TailLocation, TailState, TailWrite};

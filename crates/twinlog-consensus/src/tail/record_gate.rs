@@ -2,7 +2,7 @@
 //!
 //! A tail without a command elects the survivor's peer without an operator. So no copy of such a tail may look current
 //! once the original has confirmed a command, and the original may confirm no read once a copy has answered the peer.
-//! A *background* command, such as a seal, counts as none. So each of those waits like the first other command.
+//! A *background* command, such as a close, counts as none. So each of those waits like the first other command.
 
 use std::mem;
 
@@ -17,10 +17,10 @@ pub enum RecordPurpose {
     FirstCommand,
     /// A write, before such a tail acknowledges a background command.
     BackgroundCommand,
-    /// A write, before a sealed tail is sent to the survivor's peer.
-    Takeover,
+    /// A write, before a closed tail is sent to the survivor's peer.
+    TailFailover,
     /// The same for the tail of a bypass epoch, whose reply is not delayed after the write (B4).
-    BypassTakeover,
+    BypassTailFailover,
 }
 
 /// Limits the acknowledgements of a tail that was created without a command, until its first one is recorded.

@@ -43,8 +43,8 @@ pub struct TailState {
     pub has_commands: bool,
     /// The leader may count the entries as protected, so they stay until the peer or a later tail has them (T8).
     pub is_retained: bool,
-    /// The tail is sealed, so every copy of the disk with this flag has all of it. A reboot then leaves it verified (T3).
-    pub is_sealed: bool,
+    /// The tail is closed, so every copy of the disk with this flag has all of it. A reboot then leaves it verified (T3).
+    pub is_closed: bool,
     /// A time mark that does not count for `has_commands`, because the tail was never stored without it. 0 if none.
     pub time_mark_index: LogIndex,
 }
@@ -57,12 +57,12 @@ impl TailState {
             is_released: false,
             has_commands: false,
             is_retained: false,
-            is_sealed: false,
+            is_closed: false,
             time_mark_index: LogIndex(0),
         }
     }
 
-    /// Returns whether the tail or `entries` have a command, so that a takeover needs consent (T5).
+    /// Returns whether the tail or `entries` have a command, so that a tail failover needs consent (T5).
     pub(crate) fn has_commands_with(self, entries: &[Entry]) -> bool {
         self.has_commands || entries.iter().any(|entry| entry.is_command() && entry.index != self.time_mark_index)
     }

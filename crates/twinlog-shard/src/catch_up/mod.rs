@@ -10,7 +10,7 @@ mod fragments;
 mod peer_queue;
 mod probes;
 mod rack_link;
-mod running_transfers;
+mod running_state_syncs;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ use self::entry_rounds::{LinkProgress, MAX_REFUND_BYTES};
 pub(crate) use self::peer_queue::Priority;
 use self::peer_queue::{PeerQueue, Task, TaskKind};
 use self::rack_link::RackLinkPacer;
-use self::running_transfers::{RunningTransfers, classify_transfer};
+use self::running_state_syncs::{RunningStateSyncs, classify_state_sync};
 use crate::config::ShardConfig;
 use crate::interface::{ConnectionKind, LinkId};
 use crate::peers::PeerTable;
@@ -65,7 +65,7 @@ pub(crate) enum Grant {
         max_bytes: usize,
         max_held_bytes: usize,
     },
-    Transfer {
+    StateSync {
         group_id: GroupId,
         follower: ReplicaId,
     },
@@ -88,7 +88,7 @@ pub(crate) struct SentEntries {
 #[derive(Clone, Copy)]
 enum Step {
     Probe,
-    StartTransfer(TaskKind, Task),
+    StartStateSync(TaskKind, Task),
     SendEntries(Task),
     SendBulkFrame,
 }
@@ -122,7 +122,7 @@ pub(crate) struct CatchUpScheduler {
     /// The backlogs that were queued since the scheduler was last idle.
     entry_backlog_bytes: u64,
     rack_link: RackLinkPacer,
-    transfers: RunningTransfers,
+    state_syncs: RunningStateSyncs,
     entry_reads: BTreeMap<ReadId, (GroupId, ReplicaId)>,
     backfills: BackfillQueue,
 }
@@ -137,7 +137,7 @@ impl CatchUpScheduler {
             max_entry_bytes_per_second: config.catch_up_bytes_per_second as f64,
             entry_backlog_bytes: 0,
             rack_link: RackLinkPacer::default(),
-            transfers: RunningTransfers::default(),
+            state_syncs: RunningStateSyncs::default(),
             entry_reads: BTreeMap::new(),
             backfills: BackfillQueue::default(),
         }
@@ -165,8 +165,8 @@ impl CatchUpScheduler {
         });
     }
 
-    pub fn enqueue_transfer(&mut self, route: Route, group_id: GroupId, follower: ReplicaId, priority: Priority) {
-        let tasks = self.get_peer(route).get_tasks_mut(classify_transfer(priority.backlog_bytes));
+    pub fn enqueue_state_sync(&mut self, route: Route, group_id: GroupId, follower: ReplicaId, priority: Priority) {
+        let tasks = self.get_peer(route).get_tasks_mut(classify_state_sync(priority.backlog_bytes));
         tasks.insert(Task { priority: Reverse(priority), group_id, follower });
     }
 
@@ -209,10 +209,10 @@ impl CatchUpScheduler {
         steps.map(|(time, _)| time).chain(self.backfills.get_next_deadline()).min()
     }
 
-    /// Returns the next work that is due. It is no transfer unless `may_start_transfer`.
-    pub fn poll_grant(&mut self, now: MonotonicTime, peers: &PeerTable, may_start_transfer: bool) -> Option<Grant> {
+    /// Returns the next work that is due. It is no state sync unless `may_start_state_sync`.
+    pub fn poll_grant(&mut self, now: MonotonicTime, peers: &PeerTable, may_start_state_sync: bool) -> Option<Grant> {
         loop {
-            let (node_id, step) = self.find_due_step(now, peers, may_start_transfer)?;
+            let (node_id, step) = self.find_due_step(now, peers, may_start_state_sync)?;
             let peer = self.peers.get_mut(&node_id)?;
             match step {
                 Step::Probe => {
@@ -222,10 +222,10 @@ impl CatchUpScheduler {
                     self.rack_link.record_probe(now);
                     return Some(Grant::DelayProbe { node_id });
                 }
-                Step::StartTransfer(kind, task) => {
+                Step::StartStateSync(kind, task) => {
                     peer.get_tasks_mut(kind).remove(&task);
                     self.last_node_ids[0] = node_id;
-                    return Some(Grant::Transfer { group_id: task.group_id, follower: task.follower });
+                    return Some(Grant::StateSync { group_id: task.group_id, follower: task.follower });
                 }
                 Step::SendEntries(Task { group_id, follower, .. }) => {
                     let link_bytes = if peer.is_paced { self.rack_link.get_send_bytes(now) } else { usize::MAX };
@@ -303,12 +303,12 @@ impl CatchUpScheduler {
         }
     }
 
-    pub fn record_transfer_start(&mut self, group_id: GroupId, byte_count: u64) {
-        self.transfers.add_transfer(group_id, byte_count);
+    pub fn record_state_sync_start(&mut self, group_id: GroupId, byte_count: u64) {
+        self.state_syncs.add_state_sync(group_id, byte_count);
     }
 
-    pub fn record_transfer_end(&mut self, group_id: GroupId) {
-        self.transfers.remove_transfer(group_id);
+    pub fn record_state_sync_end(&mut self, group_id: GroupId) {
+        self.state_syncs.remove_state_sync(group_id);
     }
 
     pub fn add_entry_read(&mut self, read_id: ReadId, group_id: GroupId, follower: ReplicaId) {
@@ -341,18 +341,23 @@ impl CatchUpScheduler {
         }
     }
 
-    fn find_due_step(&self, now: MonotonicTime, peers: &PeerTable, may_start_transfer: bool) -> Option<(NodeId, Step)> {
+    fn find_due_step(
+        &self,
+        now: MonotonicTime,
+        peers: &PeerTable,
+        may_start_state_sync: bool,
+    ) -> Option<(NodeId, Step)> {
         let steps = self.peers.iter().flat_map(|(node_id, peer)| {
             self.list_steps(*node_id, peer, peers)
                 .filter(move |(time, _)| *time <= now)
                 .map(|(_, step)| (*node_id, step))
         });
-        steps.filter(|(_, step)| may_start_transfer || !matches!(step, Step::StartTransfer(..))).min_by_key(
+        steps.filter(|(_, step)| may_start_state_sync || !matches!(step, Step::StartStateSync(..))).min_by_key(
             |(node_id, step)| {
-                // A probe precedes the bytes of its own node, and a transfer's start costs no budget.
+                // A probe precedes the bytes of its own node, and a state sync's start costs no budget.
                 let (rank, last_node_id) = match step {
                     Step::Probe => (0, self.last_node_ids[1]),
-                    Step::StartTransfer(..) => (1, self.last_node_ids[0]),
+                    Step::StartStateSync(..) => (1, self.last_node_ids[0]),
                     Step::SendEntries(_) => (3 - u8::from(self.prefers_entries), self.last_node_ids[0]),
                     Step::SendBulkFrame => (2 + u8::from(self.prefers_entries), self.last_node_ids[0]),
                 };
@@ -376,11 +381,11 @@ impl CatchUpScheduler {
             (round_time.max(link_time).max(self.entry_budget.get_ready_time()), Step::SendEntries(*task))
         });
         let bulk_frame = link_time.filter(|_| !peer.bulk_queue.is_empty()).map(|time| (time, Step::SendBulkFrame));
-        let transfer = [TaskKind::LargeTransfer, TaskKind::SmallTransfer].into_iter().find_map(|kind| {
-            let mut tasks = self.transfers.has_capacity(kind).then(|| peer.get_tasks(kind).iter())?;
-            // Storage runs one transfer per group, so a group's peer and its learner alternate.
-            let task = tasks.find(|task| !self.transfers.contains_group(task.group_id))?;
-            Some((MonotonicTime(0), Step::StartTransfer(kind, *task)))
+        let state_sync = [TaskKind::LargeStateSync, TaskKind::SmallStateSync].into_iter().find_map(|kind| {
+            let mut tasks = self.state_syncs.has_capacity(kind).then(|| peer.get_tasks(kind).iter())?;
+            // Storage runs one state sync per group, so a group's peer and its learner alternate.
+            let task = tasks.find(|task| !self.state_syncs.contains_group(task.group_id))?;
+            Some((MonotonicTime(0), Step::StartStateSync(kind, *task)))
         });
         let is_active = peer.has_unprobed_send
             || task.is_some()
@@ -392,6 +397,6 @@ impl CatchUpScheduler {
             let timeout_time = peer.probe.filter(|(id, _)| *id == link_id).map(|(_, sent_at)| sent_at + PROBE_TIMEOUT);
             (self.rack_link.get_probe_time().max(timeout_time.unwrap_or_default()), Step::Probe)
         });
-        [probe, transfer, entries, bulk_frame].into_iter().flatten()
+        [probe, state_sync, entries, bulk_frame].into_iter().flatten()
     }
 }

@@ -14,8 +14,8 @@ use crate::interface::LinkId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum TaskKind {
     Entries,
-    SmallTransfer,
-    LargeTransfer,
+    SmallStateSync,
+    LargeStateSync,
 }
 
 /// The highest goes first, and stays first until it is done: a group has one copy until its last byte has arrived.

@@ -43,7 +43,7 @@ pub(crate) enum WriteClass {
 }
 
 impl Group {
-    /// Fails if a write of `class` may not be logged now. It can request a fence or a leadership transfer.
+    /// Fails if a write of `class` may not be logged now. It can request a fence or a handover.
     pub(super) fn admit_write(&mut self, context: &mut ShardContext, class: WriteClass) -> Result<(), api::Error> {
         let min_copies = match class {
             WriteClass::Append { min_copies } => min_copies,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::{
-    BlockedReason, LogPosition, MonotonicTime, NodeId, Replica, ReplicaId, SealedTail, TailCheck, TailCheckResult,
+    BlockedReason, ClosedTail, LogPosition, MonotonicTime, NodeId, Replica, ReplicaId, TailCheck, TailCheckResult,
     TailRequest,
 };
 use twinlog_proto::v1 as api;
@@ -14,16 +14,16 @@ use super::replication::MAX_FULL_PEER_BACKLOG_BYTES;
 use crate::context::ShardContext;
 use crate::policy::failure::FailureCause;
 
-/// A holder that is inactive, or that hears the leader, leaves a seal request unanswered.
-const SEAL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A holder that has not answered a seal request within this time has failed.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A holder that is inactive, or that hears the leader, leaves a close request unanswered.
+const CLOSE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A holder that has not answered a close request within this time has failed.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// No further part of a tail is requested while the WAL has this much to flush.
 const MAX_UNFLUSHED_BYTES: u64 = 8 << 20;
 
-/// The timers of an unanswered seal request.
-pub(super) struct SealWait {
+/// The timers of an unanswered close request.
+pub(super) struct TailCloseWait {
     holder: ReplicaId,
     /// Each part of the tail restarts the timers.
     log_end: LogPosition,
@@ -50,7 +50,7 @@ impl PartSize {
     }
 }
 
-impl SealWait {
+impl TailCloseWait {
     fn is_waiting_for_space(&self, context: &ShardContext) -> bool {
         self.dropped_size.is_some_and(|size| !size.fits_on_disk(context))
     }
@@ -62,9 +62,9 @@ fn can_store_tail_part(context: &ShardContext) -> bool {
 }
 
 impl Group {
-    /// Connects to the holder that the replica awaits, if any, and repeats the request for a seal when that is due.
-    pub(super) fn await_seal(&mut self, context: &mut ShardContext) {
-        let wait = self.seal_wait.take();
+    /// Connects to the holder that the replica awaits, if any, and repeats the request for a close when that is due.
+    pub(super) fn await_tail_close(&mut self, context: &mut ShardContext) {
+        let wait = self.tail_close_wait.take();
         let Some(holder) = self.replica.get_awaited_holder() else { return };
         let (now, log_end) = (context.now.monotonic, self.replica.get_log().get_last_position());
         let is_local = holder.node_id == context.get_node_id();
@@ -72,22 +72,22 @@ impl Group {
             context.peers.require_node(holder.node_id);
         }
         let mut wait = wait.filter(|wait| (wait.holder, wait.log_end) == (holder, log_end)).unwrap_or_else(|| {
-            let (deadline, retry_at) = (now + SEAL_TIMEOUT, now + SEAL_RETRY_INTERVAL);
-            Box::new(SealWait { holder, log_end, deadline, retry_at, dropped_size: None })
+            let (deadline, retry_at) = (now + CLOSE_TIMEOUT, now + CLOSE_RETRY_INTERVAL);
+            Box::new(TailCloseWait { holder, log_end, deadline, retry_at, dropped_size: None })
         });
         if !can_store_tail_part(context) || wait.is_waiting_for_space(context) {
-            (wait.retry_at, wait.deadline) = (now, now + SEAL_TIMEOUT);
+            (wait.retry_at, wait.deadline) = (now, now + CLOSE_TIMEOUT);
         } else if !is_local && context.peers.get_healthy_replica(holder.node_id).is_none() {
             wait.retry_at = now;
         } else if now >= wait.retry_at {
-            wait.retry_at = now + SEAL_RETRY_INTERVAL;
+            wait.retry_at = now + CLOSE_RETRY_INTERVAL;
             self.step_replica(context, |replica, context| replica.resend_to_holder(context, holder.node_id));
         }
         let is_suspected = context.peers.is_suspected(holder);
         if now >= wait.deadline || is_suspected {
             self.step_replica(context, Replica::handle_holder_failure);
         }
-        self.seal_wait = Some(wait);
+        self.tail_close_wait = Some(wait);
         // Every fenced replica waits like this throughout a rack cut. The end of the suspicion resumes it.
         if is_suspected {
             context.tails.watch_holder(holder);
@@ -96,15 +96,15 @@ impl Group {
         }
     }
 
-    /// Sends the replica's request for a part of a tail, or leaves it to [`Self::await_seal`] to repeat it.
-    pub(super) fn send_seal_request(&self, context: &mut ShardContext, holder: ReplicaId, request: TailRequest) {
+    /// Sends the replica's request for a part of a tail, or leaves it to [`Self::await_tail_close`] to repeat it.
+    pub(super) fn send_close_request(&self, context: &mut ShardContext, holder: ReplicaId, request: TailRequest) {
         if can_store_tail_part(context) {
             self.send_to_holder(context, holder, request);
         }
     }
 
     /// Returns whether the disk has space for the entries of `part` that the log lacks.
-    pub(crate) fn admit_tail_part(&mut self, context: &ShardContext, part: &SealedTail) -> bool {
+    pub(crate) fn admit_tail_part(&mut self, context: &ShardContext, part: &ClosedTail) -> bool {
         let log = self.replica.get_log();
         let new_entries = part.entries.iter().filter(|entry| log.get_epoch(entry.index) != Some(entry.epoch));
         let size = PartSize {
@@ -112,7 +112,7 @@ impl Group {
             is_last: part.entries.last().is_none_or(|entry| entry.index == part.last.index),
         };
         let is_admitted = size.fits_on_disk(context);
-        if let Some(wait) = self.seal_wait.as_mut().filter(|_| !is_admitted) {
+        if let Some(wait) = self.tail_close_wait.as_mut().filter(|_| !is_admitted) {
             wait.dropped_size = Some(size);
         }
         is_admitted
@@ -133,7 +133,7 @@ impl Group {
     }
 
     /// Gives an operator's consent to the takeover from a tail, unless that is known not to elect the replica.
-    pub(crate) fn allow_takeover(&mut self, context: &mut ShardContext) -> Result<(), api::Error> {
+    pub(crate) fn allow_tail_failover(&mut self, context: &mut ShardContext) -> Result<(), api::Error> {
         let result = match self.describe_tail_check(context) {
             // A tail without a command needs no consent, so it may have elected the replica since the operator's plan.
             None if self.replica.is_leader() => return Ok(()),
@@ -142,7 +142,7 @@ impl Group {
             {
                 Err(check.description)
             }
-            _ => self.step_replica(context, Replica::allow_takeover).map_err(|error| error.to_string()),
+            _ => self.step_replica(context, Replica::allow_tail_failover).map_err(|error| error.to_string()),
         };
         result.map_err(|cause| api::Error::invalid_argument(format!("group {} cannot take over: {cause}", self.id)))?;
         tracing::info!(group = self.id.0, "taking over from the survivor's tail at an operator's request");
@@ -160,7 +160,7 @@ impl Group {
             (Some(result), _) => (Incomplete, result.to_string()),
             (None, Some(FailureCause::ReplacedDisk)) => (Unavailable, "was lost with that node's disk".into()),
             (None, Some(_)) => (Unavailable, "is unreachable; start or reconnect that node".into()),
-            (None, None) if self.seal_wait.as_ref().is_some_and(|wait| wait.is_waiting_for_space(context)) => {
+            (None, None) if self.tail_close_wait.as_ref().is_some_and(|wait| wait.is_waiting_for_space(context)) => {
                 (Pending, format!("does not fit on the disk of node {}; free space there", context.get_node_id()))
             }
             (None, None) => (Pending, "has not arrived; that node may be inactive, or still hear the survivor".into()),

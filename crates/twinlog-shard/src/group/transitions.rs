@@ -23,7 +23,7 @@ struct ObservedStatus {
     commit_mode: Option<CommitMode>,
     is_paired: bool,
     is_bypassing: bool,
-    is_transferring_leadership: bool,
+    is_handing_over_leadership: bool,
     has_invalid_register: bool,
     blocked_cause: Option<&'static str>,
 }
@@ -43,7 +43,7 @@ impl Default for ObservedStatus {
             commit_mode: None,
             is_paired: false,
             is_bypassing: false,
-            is_transferring_leadership: false,
+            is_handing_over_leadership: false,
             has_invalid_register: false,
             blocked_cause: None,
         }
@@ -58,7 +58,7 @@ impl ObservedStatus {
             commit_mode: status.commit_mode,
             is_paired: status.group_state == GroupState::Paired,
             is_bypassing: replica.is_bypassing_peer(),
-            is_transferring_leadership: status.is_transferring_leadership,
+            is_handing_over_leadership: status.is_handing_over_leadership,
             has_invalid_register: status.register_error.is_some(),
             blocked_cause: describe_blocked_reason(status, has_entries),
         }
@@ -67,7 +67,7 @@ impl ObservedStatus {
     fn describe_step_down(self, current: Self) -> &'static str {
         if let Some(cause) = current.blocked_cause {
             cause
-        } else if self.is_transferring_leadership {
+        } else if self.is_handing_over_leadership {
             "the leadership was handed over"
         } else {
             "the peer or the witness has a higher term"

@@ -97,7 +97,7 @@ impl Item {
             Self::TailRequest { request: TailRequest { body: TailRequestBody::Append(append), .. }, .. } => {
                 &append.entries
             }
-            Self::TailReply { reply: TailReply { body: TailReplyBody::Sealed(sealed), .. }, .. } => &sealed.entries,
+            Self::TailReply { reply: TailReply { body: TailReplyBody::Closed(closed), .. }, .. } => &closed.entries,
             _ => &[],
         }
     }

@@ -51,7 +51,7 @@ pub(crate) struct LeaderRank {
 
 /// The first field of [`LeaderRank`] in which the peer is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TransferReason {
+pub(crate) enum HandoverReason {
     Shutdown,
     FullDisk,
     Corruption,
@@ -60,8 +60,8 @@ pub(crate) enum TransferReason {
     Placement,
 }
 
-impl TransferReason {
-    /// Returns whether calls fail until the transfer, so that no rate limit applies to it.
+impl HandoverReason {
+    /// Returns whether calls fail until the handover, so that no rate limit applies to it.
     pub fn is_urgent(self) -> bool {
         matches!(self, Self::Shutdown | Self::FullDisk)
     }
@@ -71,7 +71,7 @@ impl TransferReason {
 pub(crate) enum LeaderChoice {
     Local,
     Either,
-    Peer(TransferReason),
+    Peer(HandoverReason),
 }
 
 /// Returns which replica should lead. A move cannot continue under a leader that leaves the group, so the free space of
@@ -90,17 +90,17 @@ pub(crate) fn choose_leader(mut local: LeaderRank, mut peer: LeaderRank, expects
         return if local == peer { LeaderChoice::Either } else { LeaderChoice::Local };
     }
     LeaderChoice::Peer(if local.is_running != peer.is_running {
-        TransferReason::Shutdown
+        HandoverReason::Shutdown
     } else if local.has_free_space != peer.has_free_space {
-        TransferReason::FullDisk
+        HandoverReason::FullDisk
     } else if local.is_intact != peer.is_intact {
-        TransferReason::Corruption
+        HandoverReason::Corruption
     } else if local.may_win_cut != peer.may_win_cut {
-        TransferReason::FlappingLink
+        HandoverReason::FlappingLink
     } else if local.is_fast != peer.is_fast && local.role.is_permanent() {
-        TransferReason::Slowness
+        HandoverReason::Slowness
     } else {
-        TransferReason::Placement
+        HandoverReason::Placement
     })
 }
 
@@ -115,16 +115,16 @@ pub(crate) struct Successor {
     pub has_fragmented_key_index: bool,
 }
 
-/// Returns whether a paired leader should transfer its leadership to `successor` now.
-pub(crate) fn is_transfer_due(config: &ShardConfig, reason: TransferReason, successor: Successor) -> bool {
+/// Returns whether a paired leader should hand over its leadership to `successor` now.
+pub(crate) fn is_handover_due(config: &ShardConfig, reason: HandoverReason, successor: Successor) -> bool {
     let Successor { rank, is_second_node, healthy_duration, has_fragmented_key_index } = successor;
     rank.is_running
         && match reason {
-            TransferReason::Shutdown => true,
+            HandoverReason::Shutdown => true,
             // Calls reach only the nodes that the placement lists.
-            TransferReason::FullDisk | TransferReason::Corruption => rank.role != PlacementRole::Unlisted,
-            TransferReason::FlappingLink | TransferReason::Slowness => is_second_node,
-            TransferReason::Placement => {
+            HandoverReason::FullDisk | HandoverReason::Corruption => rank.role != PlacementRole::Unlisted,
+            HandoverReason::FlappingLink | HandoverReason::Slowness => is_second_node,
+            HandoverReason::Placement => {
                 is_second_node && healthy_duration >= config.leader_return_delay && !has_fragmented_key_index
             }
         }
@@ -132,9 +132,9 @@ pub(crate) fn is_transfer_due(config: &ShardConfig, reason: TransferReason, succ
 
 #[cfg(test)]
 mod tests {
+    use super::HandoverReason::*;
     use super::LeaderChoice::*;
     use super::PlacementRole::*;
-    use super::TransferReason::*;
     use super::*;
 
     /// `faults` has any of the words "stopping", "full", "corrupt", "yielding" and "slow".
@@ -201,7 +201,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_transfer_for_the_placement_waits_until_the_successor_is_stable() {
+    fn only_a_handover_for_the_placement_waits_until_the_successor_is_stable() {
         let config = ShardConfig::default();
         let stable = Successor {
             rank: create_rank((Primary, "")),
@@ -224,7 +224,7 @@ mod tests {
             (Successor { rank: create_rank((Primary, "stopping")), ..stable }, [false; 4]),
         ] {
             let results =
-                [Shutdown, FullDisk, Corruption, Placement].map(|reason| is_transfer_due(&config, reason, successor));
+                [Shutdown, FullDisk, Corruption, Placement].map(|reason| is_handover_due(&config, reason, successor));
             assert_eq!(results, expected, "{successor:?}");
         }
     }

@@ -93,7 +93,7 @@ impl Shard {
         if request.check_only {
             group.repeat_tail_check(&mut self.context);
         } else {
-            group.allow_takeover(&mut self.context)?;
+            group.allow_tail_failover(&mut self.context)?;
         }
         Ok(group_id)
     }

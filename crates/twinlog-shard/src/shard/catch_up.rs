@@ -10,7 +10,7 @@ use crate::interface::LinkId;
 use crate::peers::frame::Item;
 
 /// Bounds the time of a loop iteration, on both nodes.
-const MAX_TRANSFER_STARTS_PER_ITERATION: usize = 4;
+const MAX_STATE_SYNC_STARTS_PER_ITERATION: usize = 4;
 
 impl Shard {
     pub(crate) fn run_catch_up(&mut self) {
@@ -18,7 +18,7 @@ impl Shard {
         let (context, mut start_count) = (&mut self.context, 0);
         let now = context.now.monotonic;
         while let Some(grant) =
-            context.catch_up.poll_grant(now, &context.peers, start_count < MAX_TRANSFER_STARTS_PER_ITERATION)
+            context.catch_up.poll_grant(now, &context.peers, start_count < MAX_STATE_SYNC_STARTS_PER_ITERATION)
         {
             match grant {
                 Grant::Entries { group_id, follower, max_bytes, max_held_bytes } => {
@@ -27,10 +27,10 @@ impl Shard {
                         group.and_then(|group| group.advance_catch_up(context, follower, (max_bytes, max_held_bytes)));
                     context.catch_up.finish_grant(now, &context.peers, follower.node_id, sent);
                 }
-                Grant::Transfer { group_id, follower } => {
+                Grant::StateSync { group_id, follower } => {
                     start_count += 1;
                     if let Some(group) = self.groups.get_mut(group_id) {
-                        group.start_transfer(context, follower);
+                        group.start_state_sync(context, follower);
                     }
                 }
                 Grant::BulkFrame { node_id, frame } => {
@@ -57,7 +57,7 @@ impl Shard {
         }
     }
 
-    pub(super) fn send_transfer_message(&mut self, node_id: NodeId, message: Bytes) {
+    pub(super) fn send_state_sync_message(&mut self, node_id: NodeId, message: Bytes) {
         let context = &mut self.context;
         if let Some(frame) = context.catch_up.enqueue_bulk_message(context.get_route(node_id), &context.peers, message)
         {
@@ -68,9 +68,9 @@ impl Shard {
     pub(super) fn handle_bulk_frame(&mut self, node_id: NodeId, link_id: LinkId, frame: Bytes) -> Result<(), String> {
         let context = &mut self.context;
         let Some(message) = context.catch_up.reassemble_message(node_id, link_id, frame)? else {
-            context.storage.record_transfer_progress(node_id);
+            context.storage.record_state_sync_progress(node_id);
             return Ok(());
         };
-        context.storage.handle_transfer_message(node_id, message).map_err(|error| error.to_string())
+        context.storage.handle_state_sync_message(node_id, message).map_err(|error| error.to_string())
     }
 }

@@ -15,7 +15,7 @@ impl Shard {
     pub(crate) fn record_received_bytes(&mut self, link_id: LinkId) {
         let context = &mut self.context;
         match context.peers.record_arrival(link_id) {
-            Some((node_id, ConnectionKind::Bulk)) => context.storage.record_transfer_progress(node_id),
+            Some((node_id, ConnectionKind::Bulk)) => context.storage.record_state_sync_progress(node_id),
             Some((node_id, ConnectionKind::Replication)) => {
                 context.peers.record_partial_frame(context.now.monotonic, node_id)
             }

@@ -14,7 +14,7 @@ use crate::lifecycle::Lifecycle;
 use crate::peers::report::{LinkReport, MAX_REPORTED_DISK_KIB};
 use crate::peers::{FailureChange, FailureMonitor, FrameIo, MonitorIo};
 use crate::policy::heartbeats::get_idle_heartbeat_interval;
-use crate::witness::RegisterHold;
+use crate::witness::RegisterPause;
 
 impl ShardContext {
     /// Makes one call on the failure monitor.
@@ -151,8 +151,8 @@ impl Shard {
     }
 
     /// Returns what the register calls wait for, if anything.
-    pub(crate) fn get_register_hold(&self) -> Option<RegisterHold> {
-        self.context.failure_monitor.get_register_hold(&self.context.peers, &self.context.witness)
+    pub(crate) fn get_register_pause(&self) -> Option<RegisterPause> {
+        self.context.failure_monitor.get_register_pause(&self.context.peers, &self.context.witness)
     }
 
     /// Reconciles the groups of each node whose disk has become full or has space again.

@@ -14,7 +14,7 @@ const MAX_IMMEDIATE_RESYNCHRONIZATIONS: usize = 4096;
 impl Shard {
     pub(crate) fn reconcile_unconverged_groups(&mut self) {
         let context = &mut self.context;
-        for group_id in context.scheduler.renew_transfer_budget() {
+        for group_id in context.scheduler.renew_handover_budget() {
             if let Some(group) = self.groups.get_mut(group_id) {
                 group.request_reconcile_at_tick(context);
             }

@@ -37,7 +37,7 @@ impl Shard {
                 self.log_groups_without_successor();
                 self.context.lifecycle = Lifecycle::Redirecting { deadline: now + REDIRECT_DURATION };
                 // The last record follows these writes, so a reboot leaves the tails verified (T3).
-                self.context.step_tails(|tails, io| tails.seal_all_tails(io));
+                self.context.step_tails(|tails, io| tails.close_all_tails(io));
                 self.context.witness.begin_stop();
                 let context = &mut self.context;
                 self.groups.for_each_group(|group| group.refuse_parked_calls(context));
@@ -81,7 +81,7 @@ impl Shard {
                 group.replica.get_peer().is_some_and(|peer| self.context.peers.is_stopping(peer.node_id));
             // A leader that has stepped down must still vote for its successor.
             let needs_successor = group.replica.is_leader()
-                || (group.reconcile.is_transferring_leadership() && group.replica.get_leader().is_none());
+                || (group.reconcile.is_handing_over_leadership() && group.replica.get_leader().is_none());
             needs_successor && !is_peer_stopping
         })
     }

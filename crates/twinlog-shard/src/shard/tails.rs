@@ -30,17 +30,17 @@ impl Shard {
             if let TailReplyBody::DeletionQuery { last } = reply.body {
                 return group.answer_deletion_query(&mut self.context, sender.replica_id, reply.tail_id, last);
             }
-            if matches!(&reply.body, TailReplyBody::Sealed(part) if !group.admit_tail_part(&self.context, part)) {
+            if matches!(&reply.body, TailReplyBody::Closed(part) if !group.admit_tail_part(&self.context, part)) {
                 return;
             }
             let former_end = group.replica.get_log().get_last_position();
-            let is_tail_part = matches!(reply.body, TailReplyBody::Sealed(_));
+            let is_tail_part = matches!(reply.body, TailReplyBody::Closed(_));
             group.step_replica(&mut self.context, |replica, context| replica.handle_tail_reply(context, sender, reply));
             if is_tail_part && !group.replica.is_leader() {
                 group.record_tail_append(&mut self.context, sender.replica_id.node_id, former_end);
             }
-        } else if reply.body == TailReplyBody::SealRequested {
-            let request = TailRequest::new_seal(reply.tail_id);
+        } else if reply.body == TailReplyBody::CloseRequested {
+            let request = TailRequest::new_close_request(reply.tail_id);
             self.context.tails.send_request(&mut self.context.peers, sender.replica_id, group_id, request);
         }
     }

@@ -125,7 +125,7 @@ pub(crate) struct HolderCandidates {
     /// Set once the node has had a replica with transfers, or a slow peer.
     needs_other_rack: bool,
     has_changed: bool,
-    /// The suspected holders whose seal a replica awaits.
+    /// The suspected holders whose close a replica awaits.
     watched_holders: BTreeSet<ReplicaId>,
     /// The consecutive replacements of a slow holder, and the time of the last.
     timeout_count: u32,
@@ -286,7 +286,7 @@ impl HolderCandidates {
         candidate.timed_append.take_if(|append| {
             let is_earlier = match &reply.body {
                 TailReplyBody::Acknowledge(body) => body.durable_index < append.last_index && !body.is_delayed,
-                body => matches!(body, TailReplyBody::SealRequested | TailReplyBody::DeletionQuery { .. }),
+                body => matches!(body, TailReplyBody::CloseRequested | TailReplyBody::DeletionQuery { .. }),
             };
             append.key == TailKey { group_id, tail_id: reply.tail_id } && !is_earlier
         });

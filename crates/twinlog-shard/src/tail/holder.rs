@@ -159,7 +159,7 @@ impl HolderDriver {
         })
     }
 
-    /// Starts to read the parts of sealed tails that candidates wait for.
+    /// Starts to read the parts of closed tails that candidates wait for.
     pub fn start_entry_reads(&mut self, io: HolderIo) {
         self.executor.reads.start_due_reads(io.storage, io.peers);
     }
@@ -197,8 +197,8 @@ impl HolderDriver {
         self.holder.iterate_tails().filter_map(|tail| Some(tail.leader?.replica_id)).collect()
     }
 
-    /// Seals the tails of failed leaders, which then stay verified across a reboot (T3).
-    pub fn seal_orphaned_tails(&mut self, io: HolderIo) {
+    /// Closes the tails of failed leaders, which then stay verified across a reboot (T3).
+    pub fn close_orphaned_tails(&mut self, io: HolderIo) {
         let mut failed_leaders = self.list_leaders();
         failed_leaders
             .retain(|leader| io.peers.get_failure(*leader).is_some_and(|failure| failure.duration >= ORPHAN_TIMEOUT));
@@ -206,7 +206,7 @@ impl HolderDriver {
             io.peers.invalidate_needed_nodes();
         }
         self.step_holder(io, |holder, context| {
-            holder.seal_open_tails(context, |leader| failed_leaders.contains(&leader.replica_id))
+            holder.close_open_tails(context, |leader| failed_leaders.contains(&leader.replica_id))
         });
     }
 

@@ -117,13 +117,13 @@ impl TailHost {
     /// Handles the `request` of a replica in the process `sender`.
     pub fn handle_request(&mut self, io: &mut TailIo, sender: ProcessId, group_id: GroupId, request: TailRequest) {
         // The holder answers a peer only once it suspects the leader, whose next heartbeat can be a second away (T3).
-        if matches!(request.body, TailRequestBody::Seal { .. })
+        if matches!(request.body, TailRequestBody::Close { .. })
             && let Some(tail) = self.get_holder().get_tail(TailKey { group_id, tail_id: request.tail_id })
             && let Some(leader) = tail.leader
         {
             io.peers.expect_frame(io.now, leader.replica_id);
         }
-        // The disk of an inactive process may be a copy, so it answers no seal.
+        // The disk of an inactive process may be a copy, so it answers no close.
         if io.witness.get_rollback_guard().get_inactive_reason().is_none() {
             let io = io.borrow_for_holder();
             self.driver.step_holder(io, |holder, context| holder.handle_request(context, sender, group_id, request));
@@ -161,9 +161,9 @@ impl TailHost {
         self.driver.step_holder(io.borrow_for_holder(), |holder, context| holder.invalidate_disk(context, verdict));
     }
 
-    /// Seals every tail at a graceful stop, so that it stays verified across a reboot (T3).
-    pub fn seal_all_tails(&mut self, io: &mut TailIo) {
-        self.driver.step_holder(io.borrow_for_holder(), |holder, context| holder.seal_open_tails(context, |_| true));
+    /// Closes every tail at a graceful stop, so that it stays verified across a reboot (T3).
+    pub fn close_all_tails(&mut self, io: &mut TailIo) {
+        self.driver.step_holder(io.borrow_for_holder(), |holder, context| holder.close_open_tails(context, |_| true));
     }
 
     /// Deletes the tail of `key` at an operator's request.
@@ -192,7 +192,7 @@ impl TailHost {
     }
 
     fn scan_tails(&mut self, io: &mut TailIo) {
-        self.driver.seal_orphaned_tails(io.borrow_for_holder());
+        self.driver.close_orphaned_tails(io.borrow_for_holder());
         self.driver.send_deletion_queries(io.peers, io.now);
         for group_id in self.driver.take_due_reads(io.now, io.metadata) {
             let caller = RegisterCaller::Holder(group_id);

@@ -1,4 +1,4 @@
-//! Orders the reads of sealed tails, so that any number of candidates takes a bounded amount of memory.
+//! Orders the reads of closed tails, so that any number of candidates takes a bounded amount of memory.
 
 use std::collections::VecDeque;
 
@@ -7,7 +7,7 @@ use twinlog_storage::Storage;
 
 use crate::peers::PeerTable;
 
-/// The size of one part of a sealed tail.
+/// The size of one part of a closed tail.
 const MAX_REPLY_BYTES: u64 = 512 << 10;
 const MAX_RUNNING_READS: usize = 4;
 /// No read starts for a node that has this much unflushed, or that withholds its window because its memory is full.

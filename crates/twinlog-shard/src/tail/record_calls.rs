@@ -8,7 +8,7 @@ use crate::witness::WitnessDriver;
 
 /// A peer gets its reply this fraction of a record period after the write. If this process is a clone, the original has
 /// read its record by then, and a survivor that runs has fenced with another holder.
-const TAKEOVER_DELAY_DIVISOR: u32 = 2;
+const TAIL_FAILOVER_DELAY_DIVISOR: u32 = 2;
 
 /// Each queue is in the order of completion.
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(super) struct RecordCallQueue {
     new_calls: Vec<(TailKey, RecordPurpose)>,
     reads: VecDeque<(RecordRound, TailKey)>,
     writes: VecDeque<(WriteRequestId, TailKey, RecordPurpose)>,
-    delayed_takeovers: VecDeque<(MonotonicTime, TailKey)>,
+    delayed_tail_failovers: VecDeque<(MonotonicTime, TailKey)>,
 }
 
 impl RecordCallQueue {
@@ -25,7 +25,7 @@ impl RecordCallQueue {
     }
 
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        self.delayed_takeovers.front().map(|(due_at, _)| *due_at)
+        self.delayed_tail_failovers.front().map(|(due_at, _)| *due_at)
     }
 
     /// Requests the new calls from `witness`, and returns one that has completed.
@@ -48,15 +48,17 @@ impl RecordCallQueue {
         }
         let guard = witness.get_rollback_guard();
         while let Some((_, key, purpose)) = self.writes.pop_front_if(|write| guard.is_write_confirmed(write.0)) {
-            if purpose != RecordPurpose::Takeover {
+            if purpose != RecordPurpose::TailFailover {
                 return Some((key, purpose));
             }
-            let delay = witness.get_rollback_driver().get_period() / TAKEOVER_DELAY_DIVISOR;
-            self.delayed_takeovers.push_back((now + delay, key));
+            let delay = witness.get_rollback_driver().get_period() / TAIL_FAILOVER_DELAY_DIVISOR;
+            self.delayed_tail_failovers.push_back((now + delay, key));
         }
         if let Some((_, key)) = self.reads.pop_front_if(|read| read.0 <= guard.get_confirmed_round()) {
             return Some((key, RecordPurpose::ReadRound));
         }
-        self.delayed_takeovers.pop_front_if(|takeover| takeover.0 <= now).map(|(_, key)| (key, RecordPurpose::Takeover))
+        self.delayed_tail_failovers
+            .pop_front_if(|tail_failover| tail_failover.0 <= now)
+            .map(|(_, key)| (key, RecordPurpose::TailFailover))
     }
 }

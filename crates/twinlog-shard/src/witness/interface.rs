@@ -29,7 +29,7 @@ pub(crate) enum RegisterCaller {
 
 /// What the register calls of a node wait for.
 #[derive(Clone, Copy)]
-pub(crate) enum RegisterHold {
+pub(crate) enum RegisterPause {
     /// The answer to this probe, which shows that the node receives.
     Probe(ProbeSequence),
     /// The claim of its rack to take over in a cut, or the expiry of the other rack's.

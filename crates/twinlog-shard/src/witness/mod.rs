@@ -16,7 +16,7 @@ use twinlog_proto::v1::ClusterMetadata;
 use twinlog_witness_scheduler::{BatchResult, Priority, ProbeId, ProbeScheduler, ProbeSequence, RegisterScheduler};
 
 use self::campaign_reads::CampaignReads;
-pub(crate) use self::interface::{RegisterCaller, RegisterHold, WitnessEvent, WitnessIo};
+pub(crate) use self::interface::{RegisterCaller, RegisterPause, WitnessEvent, WitnessIo};
 use self::record_waits::RecordWaits;
 pub(crate) use self::rollback::{RollbackDriver, STARTUP_CHECK_TIMEOUT};
 use crate::interface::Output;
@@ -223,11 +223,11 @@ impl WitnessDriver {
     }
 
     /// Outputs the probes that are due, and the register calls unless they wait for `hold`.
-    pub fn output_calls(&mut self, io: &mut WitnessIo, hold: Option<RegisterHold>) {
+    pub fn output_calls(&mut self, io: &mut WitnessIo, hold: Option<RegisterPause>) {
         let now = io.now.monotonic;
         self.submit_campaign_reads(now);
         self.registers.set_held(now, hold.is_some());
-        if let Some(RegisterHold::Probe(sequence)) = hold {
+        if let Some(RegisterPause::Probe(sequence)) = hold {
             self.probes.request_contact(sequence);
         }
         while let Some(probe_id) = self.probes.poll_probe(now) {
@@ -242,7 +242,7 @@ impl WitnessDriver {
     }
 
     /// Returns when the next call or timeout is due. See [`Self::output_calls`] for `hold`.
-    pub fn get_next_deadline(&self, hold: Option<RegisterHold>) -> Option<MonotonicTime> {
+    pub fn get_next_deadline(&self, hold: Option<RegisterPause>) -> Option<MonotonicTime> {
         let register_deadline = self.registers.get_next_deadline().filter(|_| self.may_call_registers(hold));
         let deadlines =
             [register_deadline, self.probes.get_next_deadline(), self.get_rollback_guard().get_next_deadline()];
@@ -259,7 +259,7 @@ impl WitnessDriver {
         }
     }
 
-    fn may_call_registers(&self, hold: Option<RegisterHold>) -> bool {
+    fn may_call_registers(&self, hold: Option<RegisterPause>) -> bool {
         self.get_rollback_guard().may_call_registers() && hold.is_none()
     }
 }

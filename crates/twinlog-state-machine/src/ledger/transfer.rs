@@ -25,13 +25,13 @@ pub struct Transfer<'a> {
 
 /// What the reply to a transfer reports.
 #[derive(Default)]
-pub(crate) struct TransferOutcome {
+pub(crate) struct StateSyncOutcome {
     payer_balance: Option<i64>,
     /// The sequence of each credit, and its state when the transfer was logged.
     credits: SmallVec<[(u64, CreditState); 2]>,
 }
 
-impl TransferOutcome {
+impl StateSyncOutcome {
     /// Appends the outcome to the balances of the request's records.
     pub fn encode(&self, output: &mut Vec<u8>) {
         let credits = self.credits.iter().map(|(sequence, state)| sequence.cast_signed() << 2 | *state as i64);
@@ -120,7 +120,7 @@ impl<'a> Transfer<'a> {
         &self,
         transaction: &mut Transaction<'_>,
         balance_limit: u64,
-    ) -> Result<TransferOutcome, Refusal> {
+    ) -> Result<StateSyncOutcome, Refusal> {
         let (rows, debit) = (transaction.rows, self.compute_debit());
         let funding = self.request.funding.as_ref().expect("a valid transfer has a funding");
         if let Some(api::NewHold { id, .. }) = &self.request.new_hold
@@ -129,7 +129,7 @@ impl<'a> Transfer<'a> {
         {
             return Err(Refusal::HoldExists);
         }
-        let mut outcome = TransferOutcome::default();
+        let mut outcome = StateSyncOutcome::default();
         let (source, is_in_ledger) = match funding {
             Funding::Payer(payer) => {
                 let is_in_ledger = transaction.find_ledger(&payer.key, &self.request.credits)?.is_some();
@@ -258,7 +258,7 @@ impl<'a> Transfer<'a> {
             |value: i64| ((value >> 2).cast_unsigned(), CreditState::try_from((value & 3) as i32).unwrap_or_default());
         let has_payer = matches!(self.request.funding, Some(Funding::Payer(_)));
         let payer_balance = if has_payer { reply.balances.pop() } else { None };
-        TransferOutcome { payer_balance, credits: values.into_iter().map(decode_credit).collect() }.fill_reply(reply);
+        StateSyncOutcome { payer_balance, credits: values.into_iter().map(decode_credit).collect() }.fill_reply(reply);
     }
 
     /// Completes the reply to a repeat, with the states of the credits that have left the outbox (X8). Visits the keys

@@ -50,7 +50,7 @@ pub fn run(directory: &Path, config: &StorageConfig, arguments: &Arguments) {
     source.wait_until_idle();
     measure_lookups(&mut source, arguments);
     measure_scan(&mut source, arguments);
-    measure_transfer(&mut source, &mut Driver::open(&target_directory, config.clone()), arguments);
+    measure_state_sync(&mut source, &mut Driver::open(&target_directory, config.clone()), arguments);
     remove_directory(&source_directory);
     remove_directory(&target_directory);
 }
@@ -155,17 +155,17 @@ fn measure_scan(node: &mut Driver, arguments: &Arguments) {
 }
 
 /// Copies the second half of the groups, which the scan has not brought into the page cache.
-fn measure_transfer(source: &mut Driver, target: &mut Driver, arguments: &Arguments) {
+fn measure_state_sync(source: &mut Driver, target: &mut Driver, arguments: &Arguments) {
     let (start_time, groups) = (Instant::now(), arguments.groups / 2..arguments.groups);
     for group_id in groups.clone().map(GroupId) {
         target.storage.create_replica(group_id, Bytes::new()).expect("the group is new");
-        source.storage.start_transfer(group_id, NodeId(0), Bytes::new()).expect("the group exists");
+        source.storage.start_state_sync(group_id, NodeId(0), Bytes::new()).expect("the group exists");
     }
     let deliver_events = |node: &mut Driver, peer: &mut Driver| {
         for event in node.poll_events(Duration::from_micros(50)) {
             match event {
-                Event::SendTransferMessage { message, .. } => {
-                    peer.storage.handle_transfer_message(NodeId(0), message).expect("the message is valid")
+                Event::SendStateSyncMessage { message, .. } => {
+                    peer.storage.handle_state_sync_message(NodeId(0), message).expect("the message is valid")
                 }
                 Event::SnapshotStaged { group_id, .. } => {
                     node.storage.install_snapshot(group_id).expect("the snapshot is staged");

@@ -26,7 +26,7 @@ const MAX_UNINDEXED_RECORD_COUNT: u64 = 4 * MAX_UNINDEXED_ENTRY_COUNT;
 
 /// About the size of a payment's command up to its last key.
 const COMMAND_PREFIX_BYTES: usize = 128;
-/// About the size of the balances and system records that end a transfer's command.
+/// About the size of the balances and system records that end a state sync's command.
 const COMMAND_SUFFIX_BYTES: usize = 160;
 
 /// The steps of [`GroupLog::prefetch_for_commit`], in order.
@@ -174,7 +174,7 @@ impl GroupLog {
         self.summary.get_compacted_index().get_next()
     }
 
-    /// Returns the lowest index from which every entry can be read. A peer that needs an earlier one needs a transfer.
+    /// Returns the lowest index from which every entry can be read. A peer that needs an earlier one needs a state sync.
     pub fn get_first_sendable_index(&self) -> LogIndex {
         self.get_first_index().max(self.last_lost_index.get_next())
     }

@@ -7,7 +7,7 @@ use super::replay::Replay;
 use crate::WriteSequence;
 use crate::codec::compute_checksum;
 use crate::disk::key_run::KeyHasher;
-use crate::wal::format::{FRAME_ALIGNMENT, FrameHeader, compute_frame_seed, seal_records};
+use crate::wal::format::{FRAME_ALIGNMENT, FrameHeader, compute_frame_seed, write_record_checksums};
 use crate::wal::reader::{WalItem, WalReader};
 use crate::wal::sectors::FileEncoding;
 
@@ -21,7 +21,7 @@ const LAST_SEQUENCE: WriteSequence = WriteSequence(1000);
 #[doc(hidden)]
 pub fn replay_wal_bytes(bytes: &[u8]) -> usize {
     let mut records = bytes.to_vec();
-    seal_records(&mut records, Some(compute_frame_seed(MAGIC, 0, LAST_SEQUENCE)));
+    write_record_checksums(&mut records, Some(compute_frame_seed(MAGIC, 0, LAST_SEQUENCE)));
     let header = FrameHeader {
         file_number: 0,
         boot_id: BootId(1),
@@ -30,11 +30,11 @@ pub fn replay_wal_bytes(bytes: &[u8]) -> usize {
         records_length: records.len() as u64,
         records_checksum: compute_checksum(&records),
     };
-    let mut sealed_file = [&header.encode(MAGIC), records.as_slice()].concat();
-    sealed_file.resize(sealed_file.len().next_multiple_of(FRAME_ALIGNMENT), 0);
+    let mut checksummed_file = [&header.encode(MAGIC), records.as_slice()].concat();
+    checksummed_file.resize(checksummed_file.len().next_multiple_of(FRAME_ALIGNMENT), 0);
 
     let mut record_count = 0;
-    for file in [Bytes::copy_from_slice(bytes), sealed_file.into()] {
+    for file in [Bytes::copy_from_slice(bytes), checksummed_file.into()] {
         let mut replay = Replay::new(KeyHasher::new([0; 16]));
         let mut reader = WalReader::new(MAGIC, WriteSequence(0), |item| {
             record_count += usize::from(matches!(item, WalItem::Record(_, (_, Ok(_)))));

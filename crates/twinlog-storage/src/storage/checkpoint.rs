@@ -128,7 +128,7 @@ impl Checkpointer {
         let mut demand = append_rate * 3 / 2 + 2 * excess_bytes;
         if context.space.is_full() || wal.exceeds_usable_space(context) {
             // Appends then depend on free space more than on the latency of flushes.
-            demand = demand.max(context.disk.config.transfer_bytes_per_second / 2);
+            demand = demand.max(context.disk.config.state_sync_bytes_per_second / 2);
         }
         context.jobs.set_demand(context.timers.get_time(), demand);
     }

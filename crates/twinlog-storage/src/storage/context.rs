@@ -31,8 +31,8 @@ pub(super) struct Counters {
     pub rewrites: u64,
     pub memory_key_reads: u64,
     pub disk_reads: u64,
-    pub transfer_sent_bytes: u64,
-    pub transfer_received_bytes: u64,
+    pub state_sync_sent_bytes: u64,
+    pub state_sync_received_bytes: u64,
     pub installed_snapshots: u64,
     pub scrubbed_bytes: u64,
     pub detected_corruption: u64,
@@ -52,7 +52,7 @@ pub(super) struct Context {
     pub counters: Counters,
     format_version: ClusterVersion,
     has_failed: bool,
-    last_transfer_id: u64,
+    last_state_sync_id: u64,
 }
 
 impl Context {
@@ -71,7 +71,7 @@ impl Context {
             counters: Counters::default(),
             has_failed: false,
             // A message for an earlier process must not match an ID of this one.
-            last_transfer_id: xxhash_rust::xxh3::xxh3_64(&boot_id.0.to_le_bytes()),
+            last_state_sync_id: xxhash_rust::xxh3::xxh3_64(&boot_id.0.to_le_bytes()),
         };
         context.timers.request_poll();
         Ok(context)
@@ -107,10 +107,10 @@ impl Context {
         Some(result)
     }
 
-    /// Returns a new ID for a transfer, or for a request to a peer.
-    pub fn allocate_transfer_id(&mut self) -> u64 {
-        self.last_transfer_id = self.last_transfer_id.wrapping_add(1);
-        self.last_transfer_id
+    /// Returns a new ID for a state sync, or for a request to a peer.
+    pub fn allocate_state_sync_id(&mut self) -> u64 {
+        self.last_state_sync_id = self.last_state_sync_id.wrapping_add(1);
+        self.last_state_sync_id
     }
 
     /// Starts a checkpoint soon, however little has been written.
@@ -156,7 +156,7 @@ impl Context {
         if !self.space.update_full_state() {
             return;
         }
-        // A full disk skips merges, ignores the holds of transfers, and moves less sparse files.
+        // A full disk skips merges, ignores the holds of state syncs, and moves less sparse files.
         self.requests.add_rewrite_candidates(self.replicas.list_group_ids());
         let available_bytes = self.space.get_available_bytes();
         if !self.space.is_full() {

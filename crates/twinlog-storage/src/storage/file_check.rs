@@ -133,7 +133,7 @@ impl FileChecker {
         (self.has_deleted_without_space, self.is_deleting_orphans) = (Some(lacks_space), true);
         self.orphaned_bytes = None;
         context.timers.request_poll();
-        context.jobs.start_paced_job(IoClass::Transfer, "delete orphaned files", move |disk| async move {
+        context.jobs.start_paced_job(IoClass::StateSync, "delete orphaned files", move |disk| async move {
             FileCheckCompletion::OrphansDeleted(orphans::delete_orphans(disk, lost_entries, lacks_space).await)
         });
     }

@@ -19,9 +19,9 @@ mod scheduler;
 mod scrub;
 mod space;
 mod space_checks;
+mod state_sync;
 mod tails;
 mod timers;
-mod transfer;
 mod trim_limits;
 mod wal;
 
@@ -45,13 +45,13 @@ use self::repair::reattachment::Reattachment;
 use self::repair::{RecheckCompletion, RepairManager};
 use self::scrub::{ScrubCompletion, Scrubber};
 use self::space_checks::SpaceCompletion;
+use self::state_sync::TICK_INTERVAL;
+use self::state_sync::fetcher::{RangeFetcher, StagingCompletion};
+use self::state_sync::gap_server::{GapCompletion, GapServer};
+use self::state_sync::sender::{ChunkCompletion, Sender};
+use self::state_sync::snapshots::{SnapshotReceiver, enforce_space_limit};
 use self::tails::{TailCompletion, TailManager};
 use self::timers::Timer;
-use self::transfer::TICK_INTERVAL;
-use self::transfer::fetcher::{RangeFetcher, StagingCompletion};
-use self::transfer::gap_server::{GapCompletion, GapServer};
-use self::transfer::sender::{ChunkCompletion, Sender};
-use self::transfer::snapshots::{SnapshotReceiver, enforce_space_limit};
 use self::wal::{Wal, WalCompletion};
 use crate::file_system::is_disk_full_error;
 use crate::{ClusterVersion, Event};
@@ -175,7 +175,7 @@ impl Storage {
         self.reads.start_due_jobs(&mut self.context);
         self.tail_manager.start_due_jobs(&mut self.context, lacks_space);
         self.checkpointer.start_due_jobs(&mut self.context, &self.wal, &mut self.manifest_writer);
-        self.poll_transfers();
+        self.poll_state_syncs();
         self.compactor.start_due_jobs(&mut self.context, &self.manifest_writer, &mut self.fetcher, &mut self.repair);
         self.scrubber.start_due_jobs(&mut self.context);
         self.file_checker.start_due_jobs(&mut self.context, &self.wal);
@@ -197,7 +197,7 @@ impl Storage {
         self.context.jobs.start_due_steps(&mut self.context.timers);
     }
 
-    fn poll_transfers(&mut self) {
+    fn poll_state_syncs(&mut self) {
         if self.context.timers.has_expired(Timer::Tick) {
             self.advance_tick();
         }
@@ -207,8 +207,8 @@ impl Storage {
         }
         self.snapshots.confirm_durable_snapshots(&mut self.context, &self.wal);
         self.fetcher.start_due_jobs(&mut self.context);
-        let has_transfers = self.context.trim_limits.has_holds() || self.fetcher.count_downloads() > 0;
-        if has_transfers || self.repair.has_repairs() || !self.context.replicas.get_detached_entries().is_empty() {
+        let has_state_syncs = self.context.trim_limits.has_holds() || self.fetcher.count_downloads() > 0;
+        if has_state_syncs || self.repair.has_repairs() || !self.context.replicas.get_detached_entries().is_empty() {
             self.context.timers.ensure_started(Timer::Tick, TICK_INTERVAL);
         }
     }

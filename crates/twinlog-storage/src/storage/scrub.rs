@@ -48,7 +48,7 @@ impl Scrubber {
 
     pub fn request_verification(&mut self, context: &mut Context, group_id: GroupId) {
         if self.requested_group_ids.is_empty() {
-            start_scrub_step(context, IoClass::Transfer, group_id, None);
+            start_scrub_step(context, IoClass::StateSync, group_id, None);
         }
         if self.requested_group_ids.insert(group_id) {
             self.failed_group_ids.remove(&group_id);

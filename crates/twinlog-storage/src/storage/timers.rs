@@ -15,7 +15,7 @@ pub(super) enum Timer {
     CheckpointDelay,
     /// Also runs after the capture of large states.
     CheckpointRetry,
-    /// The unit of the timeouts of transfers and repairs.
+    /// The unit of the timeouts of state syncs and repairs.
     Tick,
     StagingInterval,
     RewriteRetry,

@@ -1,4 +1,4 @@
-//! How far transfers let each group be compacted: a sender holds trimmed entries for its peer, and a receiver without
+//! How far state syncs let each group be compacted: a sender holds trimmed entries for its peer, and a receiver without
 //! space compacts ahead of its log.
 //!
 //! A replica without space cannot receive the entries before a trim, so it cannot receive the trim. But each offer names
@@ -13,7 +13,7 @@ use twinlog_consensus::{Generation, GroupId, LogIndex, MonotonicTime};
 use crate::GroupLog;
 
 /// The ticks for which compaction waits after a peer last read from disk. Otherwise the entries
-/// after a snapshot could be compacted before they are sent, and transfers would never end.
+/// after a snapshot could be compacted before they are sent, and state syncs would never end.
 pub(super) const HOLD_TICK_COUNT: u32 = 60;
 
 /// A running leader repeats a rejected offer within this time.
@@ -37,7 +37,7 @@ pub(super) struct TrimLimits {
     holds: BTreeMap<GroupId, u32>,
     /// The index after which each group's trimmed entries must stay, and the remaining ticks.
     suffix_holds: BTreeMap<GroupId, (LogIndex, u32)>,
-    /// The groups that have an outgoing transfer.
+    /// The groups that have an outgoing state sync.
     sending_group_ids: BTreeSet<GroupId>,
     shortages: BTreeMap<GroupId, Shortage>,
     /// The start offsets of the offers that have arrived while space was short.
@@ -68,12 +68,12 @@ impl TrimLimits {
         self.suffix_holds.get(&group_id).map(|(index, _)| *index)
     }
 
-    /// Holds the group's trimmed entries until [`Self::end_transfer`].
-    pub fn start_transfer(&mut self, group_id: GroupId) {
+    /// Holds the group's trimmed entries until [`Self::end_state_sync`].
+    pub fn start_state_sync(&mut self, group_id: GroupId) {
         self.sending_group_ids.insert(group_id);
     }
 
-    pub fn end_transfer(&mut self, group_id: GroupId) {
+    pub fn end_state_sync(&mut self, group_id: GroupId) {
         self.sending_group_ids.remove(&group_id);
     }
 

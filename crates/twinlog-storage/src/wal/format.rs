@@ -110,7 +110,7 @@ pub(crate) enum WalRecord<E> {
 }
 
 impl WalRecord<&[Entry]> {
-    /// Appends the record without its checksums, which [`seal_records`] adds on the WAL thread.
+    /// Appends the record without its checksums, which [`write_record_checksums`] adds on the WAL thread.
     pub fn encode(&self, group_id: GroupId, output: &mut Vec<u8>) {
         let start = output.len();
         output.put_slice(&[0; RECORD_HEADER_BYTES]);
@@ -189,7 +189,7 @@ pub(crate) fn compute_frame_seed(magic: [u8; 8], file_number: u64, last_sequence
 
 /// Fills in the checksums of the encoded records in `records`, up to the first incomplete one. With a `frame_seed`, those
 /// of the headers are bound.
-pub(crate) fn seal_records(mut records: &mut [u8], frame_seed: Option<u64>) {
+pub(crate) fn write_record_checksums(mut records: &mut [u8], frame_seed: Option<u64>) {
     let padding_bytes = records.len().wrapping_neg() % FRAME_ALIGNMENT;
     while let Some((header, rest)) = records.split_first_chunk_mut::<RECORD_HEADER_BYTES>() {
         let end_distance = (rest.len() + padding_bytes) as u64;

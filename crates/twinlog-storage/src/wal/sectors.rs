@@ -105,7 +105,7 @@ impl FileEncoding {
         buffer.write_padded_with(|pages, position| match self {
             Self::Plain => file.write_at(pages, position),
             Self::Sectors => {
-                seal_sectors(pages, position, magic);
+                write_sector_checksums(pages, position, magic);
                 file.write_at(pages, position)
             }
             Self::Mirrored => encode_copies(pages, position..end_position, file_number, magic).write_whole_pages(file),
@@ -162,7 +162,7 @@ impl FileEncoding {
         bytes.truncate(stream_length);
     }
 
-    /// Appends `bytes` to the stream in `buffer`, and leaves space for the trailers that [`seal_sectors`] fills in.
+    /// Appends `bytes` to the stream in `buffer`, and leaves space for the trailers that [`write_sector_checksums`] fills in.
     pub fn append_bytes(self, buffer: &mut AlignedBuffer, mut bytes: &[u8]) {
         while self.has_trailers()
             && let Some(part) = bytes.split_off(..PAYLOAD_BYTES - buffer.get_length() % SECTOR_BYTES)
@@ -201,7 +201,7 @@ fn encode_copies(pages: &mut [u8], range: Range<u64>, file_number: u64, magic: [
 }
 
 /// Fills in the trailers of `sectors`, which start at `file_position`.
-pub(super) fn seal_sectors(sectors: &mut [u8], file_position: u64, magic: [u8; 8]) {
+pub(super) fn write_sector_checksums(sectors: &mut [u8], file_position: u64, magic: [u8; 8]) {
     for (position, sector) in (file_position..).step_by(SECTOR_BYTES).zip(sectors.chunks_exact_mut(SECTOR_BYTES)) {
         let (payload, trailer) = sector.split_at_mut(PAYLOAD_BYTES);
         trailer.copy_from_slice(&compute_trailer(payload, position, magic));
@@ -427,7 +427,7 @@ mod tests {
     fn create_page(page_index: usize, kind: usize) -> Vec<u8> {
         let mut page = vec![if kind == 0 { 0 } else { page_index as u8 + 1 }; PAGE_BYTES];
         if kind < 2 {
-            seal_sectors(&mut page, (page_index * PAGE_BYTES) as u64, MAGIC);
+            write_sector_checksums(&mut page, (page_index * PAGE_BYTES) as u64, MAGIC);
         } else if kind == 2 {
             let positions = ((page_index / 2 * PAGE_BYTES) as u64..).step_by(SECTOR_BYTES);
             for (position, sector) in positions.zip(page.chunks_mut(SECTOR_BYTES)) {

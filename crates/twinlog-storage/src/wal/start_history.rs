@@ -64,7 +64,7 @@ impl StartHistory {
     }
 
     /// Makes every WAL that ends before the first start count as diverged. The copy that has superseded this disk can
-    /// have a shorter WAL, if a transfer has refilled it.
+    /// have a shorter WAL, if a state sync has refilled it.
     pub fn mark_superseded(&mut self) {
         if self.starts.first().is_some_and(|start| start.sequence > WriteSequence(0)) {
             let replaced_count = usize::from(self.starts.len() == MAX_START_COUNT);

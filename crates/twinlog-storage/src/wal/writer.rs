@@ -4,7 +4,7 @@ use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use twinlog_consensus::BootId;
 
-use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, compute_frame_seed, seal_records};
+use super::format::{FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, compute_frame_seed, write_record_checksums};
 use super::format_file_name;
 use super::restart_marker::RestartMarker;
 use super::sectors::FileEncoding;
@@ -232,7 +232,7 @@ impl WalWriter {
     /// Buffers `batch` as one frame.
     pub fn append_frame(&mut self, batch: &mut Batch) {
         let frame_seed = compute_frame_seed(self.identity.wal_magic, self.file.info.number, batch.last_sequence);
-        seal_records(&mut batch.records, Some(frame_seed));
+        write_record_checksums(&mut batch.records, Some(frame_seed));
         self.buffer_frame(batch);
     }
 

@@ -14,7 +14,7 @@ const DAMAGED_OFFSET: u64 = 20;
 fn create_pair_with_corrupt_block() -> NodePair {
     let config = StorageConfig { scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() };
     let mut pair = NodePair::new(100, config);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.damage_record(1, DAMAGED_OFFSET);
     pair
 }
@@ -62,10 +62,10 @@ fn source_of_a_fill_is_needed_until_the_fill_is_durable() {
 }
 
 #[test]
-fn snapshot_keeps_the_damage_that_was_found_during_its_transfer() {
+fn snapshot_keeps_the_damage_that_was_found_during_its_state_sync() {
     let mut pair = create_pair_with_corrupt_block();
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 100..400);
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(2);
     find_corrupt_block(&mut pair.nodes[1]);
     assert_eq!(pair.nodes[1].get_metric("installed_snapshots"), 1);
@@ -89,7 +89,7 @@ fn crash_during_the_manifest_write_keeps_new_damage() {
 #[test]
 fn source_of_a_fill_is_not_presumed_to_lack_its_entries() {
     let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     // The first loss is on both replicas, so each rejects the other's request. The second is filled from node 0.
     for (node_indexes, offset) in [(0..2, 20), (1..2, 60)] {
         for node_index in node_indexes {

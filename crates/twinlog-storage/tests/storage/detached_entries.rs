@@ -118,7 +118,7 @@ fn detached_entries_repair_a_later_block_of_the_leader() {
     pair.damage_record(0, 50);
     pair.run_rounds(2000);
     pair.nodes[0].verify_group(GROUP, &log);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn check_full_follower(key: Vec<u8>) {
     for before_offset in [50, 100] {
         pair.nodes[0].trim_group(GROUP, &mut pair.log, before_offset);
         pair.nodes[0].run_for(Duration::from_secs(60));
-        pair.start_transfer();
+        pair.start_state_sync();
         pair.run_rounds(100);
         assert_eq!(pair.nodes[1].storage.has_detached_entries(GROUP), before_offset == 50 || !key.is_empty());
     }

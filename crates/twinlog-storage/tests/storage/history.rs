@@ -196,7 +196,7 @@ fn search_by_time_passes_appends_without_records_in_memory() {
 #[test]
 fn history_has_the_records_that_a_repair_restores_during_its_search_by_time() {
     let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.damage_record(0, 50);
     let node = &mut pair.nodes[0];
     (0..2).for_each(|_| node.run_for(std::time::Duration::from_secs(200)));

@@ -60,13 +60,13 @@ fn count_lookup_reads(node: &mut TestNode, disk: &SimulatedFileSystem, first_num
 }
 
 #[test]
-fn transfer_reaches_the_memtable_and_leaves_the_cache_and_the_filters_current() {
+fn state_sync_reaches_the_memtable_and_leaves_the_cache_and_the_filters_current() {
     let mut pair = NodePair::new(0, StorageConfig { key_cache_bytes: Some(1 << 20), ..create_config(1 << 20) });
     for (key_numbers, value) in [(0..100, Some(b"1")), (50..150, Some(b"2")), (90..110, None)] {
         let records: Vec<_> =
             key_numbers.map(|number| (format_key(number), value.map(|value| value.to_vec()))).collect();
         pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
-        pair.start_transfer();
+        pair.start_state_sync();
         pair.run_rounds(50);
         assert_eq!(pair.nodes[1].get_last_index(GROUP), pair.log.get_last_index());
     }
@@ -313,7 +313,7 @@ fn rebuilt_replica_reports_a_fragmented_index_until_a_lookup_takes_few_reads() {
         ..StorageConfig::new_for_simulation()
     };
     let mut pair = NodePair::new(RECORD_COUNT, config);
-    pair.start_transfer();
+    pair.start_state_sync();
     while pair.nodes[1].get_metric("installed_snapshots") == 0 {
         assert_eq!(pair.outcomes, []);
         pair.run_rounds(1);

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use twinlog_consensus::NodeId;
 use twinlog_state_machine::{CommandEncoder, IndexKey, ProducerId, RecordRef, TimeMarkCommand};
 use twinlog_storage::{
-    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, SimulatedFileSystem, StorageConfig, StorageError,
-    TransferOutcome,
+    Event, FileSystem, KeyDetail, ReadLimits, RetentionLimits, SimulatedFileSystem, StateSyncOutcome, StorageConfig,
+    StorageError,
 };
 
 use crate::model::create_idempotent_result;
@@ -34,11 +34,11 @@ impl NodePair {
     }
 
     /// Lets node 0 find its damage, and gives node 1 a snapshot.
-    fn salvage_and_transfer(&mut self) {
+    fn salvage_and_state_sync(&mut self) {
         self.run_rounds(SALVAGE_ROUND_COUNT);
-        self.start_transfer();
+        self.start_state_sync();
         self.run_rounds(300);
-        assert_eq!(self.outcomes.pop(), Some(TransferOutcome::Completed(self.log.get_last_index())));
+        assert_eq!(self.outcomes.pop(), Some(StateSyncOutcome::Completed(self.log.get_last_index())));
         assert!(self.nodes.iter().all(|node| !node.storage.is_damaged(GROUP)));
     }
 
@@ -95,7 +95,7 @@ impl NodePair {
         self.nodes[1].storage.create_replica(GROUP, Bytes::new()).unwrap();
         self.run_rounds(SALVAGE_ROUND_COUNT);
         self.disks[1].set_capacity(is_disk_full.then(|| self.disks[1].get_used_bytes()));
-        self.start_transfer();
+        self.start_state_sync();
         self.run_rounds(300);
     }
 
@@ -120,8 +120,8 @@ impl NodePair {
 fn deliver_messages(sender: &mut TestNode, sender_id: NodeId, receiver: &mut TestNode) {
     sender.run_for(Duration::from_millis(10));
     for event in std::mem::take(&mut sender.events) {
-        if let Event::SendTransferMessage { message, .. } = event {
-            receiver.storage.handle_transfer_message(sender_id, message).unwrap();
+        if let Event::SendStateSyncMessage { message, .. } = event {
+            receiver.storage.handle_state_sync_message(sender_id, message).unwrap();
         }
     }
 }
@@ -145,7 +145,7 @@ fn only_copy_with_a_damaged_block_gets_a_second_copy_that_lacks_only_that_block(
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..100);
     pair.nodes[0].run_checkpoint();
     pair.damage_record(0, 150);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for node in &mut pair.nodes {
         let [lost] = &node.storage.list_lost_offsets(GROUP)[..] else { panic!("expected one lost range") };
         assert!(lost.contains(&150) && lost.end - lost.start <= 3, "{lost:?}");
@@ -167,7 +167,7 @@ fn only_copy_with_a_damaged_block_gets_a_second_copy_that_lacks_only_that_block(
 fn lost_key_is_readable_once_it_is_written_or_deleted_and_the_range_is_then_forgotten() {
     let mut pair = create_pair(100);
     pair.damage_record(0, 50);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for key_number in 47..=53 {
         let value = (key_number != 50).then(|| b"new".to_vec());
         let entry = pair.log.push_records(&[(format_key(key_number), value)], None);
@@ -192,7 +192,7 @@ fn lost_tombstone_does_not_revive_its_key_although_the_index_has_forgotten_it() 
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 20..500);
     pair.nodes[0].run_checkpoint();
     pair.damage_record(0, 21);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     pair.check_through_rewrites(|node| assert_eq!(read_offset(node, 11, ALL_VALUES), Ok(None)));
 }
 
@@ -212,7 +212,7 @@ fn lost_expiry_of_a_producer_and_lost_idempotency_key_are_never_absent() {
         if is_index_lost {
             pair.delete_index_files(0);
         }
-        pair.salvage_and_transfer();
+        pair.salvage_and_state_sync();
         pair.check_through_rewrites(|node| {
             let expiry = node.read_index(GROUP, IndexKey::ExpiredProducer(producer_id));
             let result = node.read_index(GROUP, IndexKey::Idempotency(b"payment"));
@@ -232,7 +232,7 @@ fn without_the_index_every_key_that_was_not_written_since_fails() {
     let mut pair = create_pair(100);
     pair.damage_record(0, 50);
     pair.delete_index_files(0);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     let entry = pair.log.push_records(&[(format_key(10), None)], None);
     pair.commit_on_both(entry);
     pair.check_through_rewrites(|node| {
@@ -253,7 +253,7 @@ fn accepted_loss_ends_the_failure_of_a_scan_only_if_the_replica_knows_the_lost_k
         if !has_index {
             pair.delete_index_files(0);
         }
-        pair.salvage_and_transfer();
+        pair.salvage_and_state_sync();
         let offsets = pair.nodes[0].storage.list_lost_offsets(GROUP).remove(0);
         let entry = pair.log.push_command(CommandEncoder::default().encode_loss_acceptance(&offsets, true));
         pair.commit_on_both(entry);
@@ -271,7 +271,7 @@ fn damaged_index_page_costs_only_the_keys_of_its_hashes() {
     let is_index = |contents: &[u8]| contents.windows(4).all(|text| text != b"key-");
     let (name, _) = image.iter().find(|(name, contents)| name.ends_with(".data") && is_index(contents)).unwrap();
     pair.disks[0].flip_bit(name, 5000);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for node in &mut pair.nodes {
         assert_key_is_lost(node, 990, 990);
         let failed_count =
@@ -288,7 +288,7 @@ fn replicas_that_are_damaged_in_different_blocks_of_a_segment_lose_nothing() {
         pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&[(format_key(25), None)], None));
         pair.nodes[0].trim_group(GROUP, &mut pair.log, trim_offset);
         pair.nodes[0].run_checkpoint();
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         pair.damage_record(0, 20);
         pair.damage_record(1, 30);
         pair.run_rounds(SALVAGE_ROUND_COUNT);
@@ -307,7 +307,7 @@ fn peer_that_has_a_part_of_the_damaged_block_provides_it_before_it_gets_a_snapsh
     // The peer does not know that its entries, with the offsets up to 9, are committed.
     pair.nodes[1].storage.append_entries(GROUP, &pair.log.entries[..11]).unwrap();
     pair.damage_record(0, 5);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for node in &mut pair.nodes {
         assert_eq!(node.storage.list_lost_offsets(GROUP)[0].start, 10);
         assert_eq!(read_offset(node, 5, ALL_VALUES), Ok(Some(5)));
@@ -324,7 +324,7 @@ fn peer_provides_its_unapplied_entries_of_a_compacted_epoch() {
     }
     pair.delete_key_and_compact(10);
     pair.damage_record(0, 50);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for node in &mut pair.nodes {
         assert_eq!(read_offset(node, 50, ALL_VALUES), Ok(Some(50)));
         assert_eq!(read_offset(node, 10, ALL_VALUES), Ok(None));
@@ -334,14 +334,14 @@ fn peer_provides_its_unapplied_entries_of_a_compacted_epoch() {
 #[test]
 fn peer_that_returns_after_the_salvage_restores_the_lost_range() {
     let mut pair = create_pair(100);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.damage_record(0, 50);
     pair.nodes[0].run_for(Duration::from_secs(200));
     assert_eq!(pair.nodes[0].storage.list_lost_offsets(GROUP), []);
     pair.nodes[0].run_for(Duration::from_secs(200));
     assert_key_is_lost(&mut pair.nodes[0], 50, 50);
     // Neither a snapshot nor a removal may destroy the peer's copy first.
-    assert!(pair.nodes[0].storage.start_transfer(GROUP, NodeId(1), Bytes::new()).is_err());
+    assert!(pair.nodes[0].storage.start_state_sync(GROUP, NodeId(1), Bytes::new()).is_err());
     assert!(pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)));
     pair.run_rounds(200);
     assert!(!pair.nodes[0].storage.may_need_replica(GROUP, NodeId(1)));
@@ -352,7 +352,7 @@ fn peer_that_returns_after_the_salvage_restores_the_lost_range() {
 fn create_compacted_pair() -> NodePair {
     let mut pair = create_pair(100);
     pair.delete_key_and_compact(10);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair
 }
 
@@ -379,17 +379,17 @@ fn peer_with_entries_that_cannot_be_restored_is_neither_overwritten_nor_removed(
     const REQUEST_LOSS_REPORT_KIND: u8 = 11;
     let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
     pair.delete_key_and_compact(10);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     // Without these tombstones and the index, nothing tells that the peer's records of their keys are deleted.
     [50, 52].into_iter().for_each(|key_number| pair.delete_key_and_compact(key_number));
     pair.salvage_without_index(0, 51);
     // Node 1 receives the offer for an empty node.
-    pair.nodes[0].storage.start_transfer(GROUP, EMPTY_NODE_ID, Bytes::new()).unwrap();
+    pair.nodes[0].storage.start_state_sync(GROUP, EMPTY_NODE_ID, Bytes::new()).unwrap();
     pair.dropped_message_kind = Some(REQUEST_LOSS_REPORT_KIND);
     pair.run_rounds(5000);
     let storage = &mut pair.nodes[0].storage;
     assert!(storage.is_damaged(GROUP) && storage.may_need_replica(GROUP, NodeId(1)));
-    assert!(storage.start_transfer(GROUP, NodeId(1), Bytes::new()).is_err());
+    assert!(storage.start_state_sync(GROUP, NodeId(1), Bytes::new()).is_err());
     assert_key_is_lost(&mut pair.nodes[0], 50, 51);
     assert_eq!(pair.nodes[1].storage.list_lost_offsets(GROUP), []);
     assert_eq!(read_offset(&mut pair.nodes[1], 51, ALL_VALUES), Ok(Some(51)));
@@ -398,7 +398,7 @@ fn peer_with_entries_that_cannot_be_restored_is_neither_overwritten_nor_removed(
     pair.dropped_message_kind = None;
     let key_numbers = pair.combine_replicas(100);
     assert!(key_numbers.contains(&52) && key_numbers.len() <= 5, "{key_numbers:?}");
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     pair.check_through_rewrites(|node| assert_key_is_lost(node, 52, 52));
 }
 
@@ -409,7 +409,7 @@ fn key_index_lets_a_peer_that_is_behind_repair_a_compacted_segment() {
     pair.damage_record(0, 51);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     assert_eq!(["repairs", "salvages"].map(|name| pair.nodes[0].get_metric(name)), [1, 0]);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.check_through_rewrites(|node| assert_eq!(read_offset(node, 50, ALL_VALUES), Ok(None)));
 }
 
@@ -417,7 +417,7 @@ fn key_index_lets_a_peer_that_is_behind_repair_a_compacted_segment() {
 fn replicas_that_are_damaged_in_different_compacted_segments_repair_each_other() {
     let mut pair = create_pair(300);
     pair.delete_key_and_compact(10);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.damage_record(0, 20);
     pair.damage_record(1, 280);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
@@ -437,7 +437,7 @@ fn file_with_more_keys_than_a_salvage_records_waits_for_the_peer() {
         pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
     }
     pair.nodes[0].run_checkpoint();
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(300);
     pair.disks[0].remove_file(&find_bytes(&pair.disks[0], "data", b"key-259999").0).unwrap();
     pair.nodes[0].run_for(Duration::from_secs(400));
@@ -456,7 +456,7 @@ fn peer_that_has_the_start_of_a_missing_file_provides_it_before_the_salvage() {
         pair.run_rounds(1);
         assert!(pair.nodes[0].storage.list_lost_offsets(GROUP).iter().all(|offsets| *offsets == (90..100)));
     }
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     pair.check_through_rewrites(|node| {
         assert_eq!(read_offset(node, 89, ALL_VALUES), Ok(Some(89)));
         assert_key_is_lost(node, 90, 90);
@@ -466,7 +466,7 @@ fn peer_that_has_the_start_of_a_missing_file_provides_it_before_the_salvage() {
 #[test]
 fn peer_that_is_behind_and_damaged_in_the_same_block_catches_up() {
     let mut pair = create_pair(300);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.damage_record(0, 250);
     pair.nodes[0].run_for(Duration::from_secs(200));
     pair.nodes[0].run_for(Duration::from_secs(200));
@@ -475,7 +475,7 @@ fn peer_that_is_behind_and_damaged_in_the_same_block_catches_up() {
     pair.damage_record(1, 20);
     pair.damage_record(1, 250);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     assert_eq!(read_offset(&mut pair.nodes[1], 20, ALL_VALUES), Ok(Some(20)));
 }
 
@@ -483,7 +483,7 @@ fn peer_that_is_behind_and_damaged_in_the_same_block_catches_up() {
 fn replicas_whose_missing_files_overlap_give_up_only_the_overlap() {
     let config = StorageConfig { segment_merge_count: 1024, ..create_config_with_one_segment() };
     let mut pair = NodePair::new(0, config);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     for offset in 0..100 {
         let entry = pair.log.push_records(&[(format_key(offset), Some(format_value(GROUP, offset)))], None);
         pair.commit_on_both(entry);
@@ -518,7 +518,7 @@ fn create_pair_with_forgotten_expiry() -> NodePair {
     );
     node.put_keys(GROUP, &mut pair.log, [99; 100]);
     node.run_checkpoint();
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     // One of these records shares its block with the expiry.
     [29, 30].into_iter().for_each(|offset| pair.damage_record(1, offset));
     (0..2).for_each(|_| pair.nodes[1].run_for(Duration::from_secs(200)));
@@ -570,7 +570,7 @@ fn trim_frees_a_full_disk_with_a_damaged_block() {
     let mut pair = create_pair(0);
     pair.nodes[0].put_keys(GROUP, &mut pair.log, [0; 1000]);
     pair.nodes[0].run_checkpoint();
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.nodes[0].run_for(Duration::from_secs(60));
     pair.disks[0].set_capacity(Some(pair.disks[0].get_used_bytes()));
     pair.nodes[0].run_for(Duration::from_secs(2));
@@ -589,7 +589,7 @@ fn trim_frees_a_full_disk_with_a_damaged_block() {
 fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
     let mut pair = NodePair::new(100, create_config_with_one_segment());
     pair.delete_segment_file(0, 99);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     assert!(pair.nodes.iter().all(|node| node.storage.list_lost_offsets(GROUP).last() == Some(&(0..100))));
     let get_offsets = |pair: &NodePair, timestamp_ms| {
         let limits = RetentionLimits { min_timestamp_ms: Some(timestamp_ms), max_bytes: None };
@@ -608,7 +608,7 @@ fn retention_by_age_covers_lost_records_at_the_end_of_the_segments() {
 fn time_in_a_lost_range_that_includes_the_start_offset_is_lost_and_not_trimmed() {
     let mut pair = NodePair::new(100, create_config_with_one_segment());
     pair.delete_segment_file(0, 99);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for (start_offset, expected) in [(1, Err(StorageError::Lost { group_id: GROUP, offsets: 0..100 })), (100, Ok(0))] {
         let trim = pair.log.push_command(CommandEncoder::default().encode_trim(start_offset));
         pair.commit_on_both(trim);
@@ -637,7 +637,7 @@ fn restored_record_that_has_expired_does_not_revive_the_older_value_of_its_key()
         .commit_entry(GROUP, pair.log.push_append(Some(create_idempotent_result(b"put")), [record].into_iter()));
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 11..100);
     pair.nodes[0].run_checkpoint();
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     // Too little is trimmed for a compaction, but the merge of these runs drops the rows of the key.
     pair.nodes[0].trim_group(GROUP, &mut pair.log, 20);
     for _ in 0..4 {
@@ -696,7 +696,7 @@ fn unknown_idempotency_keys_of_a_lost_range_expire_without_a_later_key() {
 #[test]
 fn uncommitted_entries_of_a_former_leader_do_not_block_its_salvage() {
     let mut pair = NodePair::new(100, create_config_with_one_segment());
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     let mut former_log = pair.log.clone();
     let entries: Vec<_> = (0..40).map(|_| former_log.push_records(&[(format_key(0), None)], None)).collect();
     pair.nodes[1].storage.append_entries(GROUP, &entries).unwrap();
@@ -706,14 +706,14 @@ fn uncommitted_entries_of_a_former_leader_do_not_block_its_salvage() {
     pair.damage_record(1, 20);
     pair.run_rounds(SALVAGE_ROUND_COUNT);
     assert_eq!(pair.nodes[1].get_metric("salvages"), 1);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
 }
 
 #[test]
 fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
     for (is_orphan_intact, is_disk_full) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut pair = create_pair(300);
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         pair.nodes[1].run_checkpoint();
         pair.damage_record(0, 50);
         if !is_orphan_intact {
@@ -738,7 +738,7 @@ fn orphaned_file_stays_only_if_it_has_a_lost_entry() {
 #[test]
 fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_sectors() {
     let mut pair = create_pair(10);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     let entry = pair.log.push_records(&[(format_key(10), Some(format_value(GROUP, 10).repeat(12)))], None);
     pair.commit_on_both(entry);
     pair.nodes[0].run_checkpoint();
@@ -753,7 +753,7 @@ fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_sectors() {
 fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_stripes() {
     let config = StorageConfig { min_striped_flush_bytes: Some(0), ..create_config_with_one_segment() };
     let mut pair = NodePair::new(10, config);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     let entry = pair.log.push_records(&[(format_key(10), Some(format_value(GROUP, 10).repeat(400)))], None);
     pair.commit_on_both(entry);
     pair.nodes[0].run_checkpoint();
@@ -767,7 +767,7 @@ fn orphaned_wal_file_is_kept_for_a_lost_entry_that_spans_stripes() {
 #[test]
 fn kept_orphaned_file_outlasts_its_group_and_keeps_no_large_file_on_a_full_disk() {
     let mut pair = create_pair(300);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.nodes[1].run_checkpoint();
     pair.damage_record(0, 50);
     pair.refill_receiver_without_manifest(false);
@@ -789,7 +789,7 @@ fn kept_orphaned_file_outlasts_its_group_and_keeps_no_large_file_on_a_full_disk(
 #[test]
 fn replicas_with_a_lost_range_repair_each_other_across_a_gap_between_damaged_segments() {
     let mut pair = NodePair::new(0, StorageConfig { checkpoint_bytes: 1 << 20, ..StorageConfig::new_for_simulation() });
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     // The trim drops every second entry.
     for offset in 0..600 {
         let key = if offset % 2 == 0 { format_key(offset) } else { Vec::new() };
@@ -819,7 +819,7 @@ fn replicas_with_a_lost_range_repair_each_other_across_a_gap_between_damaged_seg
 fn answer_that_the_peer_lacks_a_range_ends_with_its_process_or_after_five_seconds() {
     let mut pair = create_pair(100);
     pair.damage_record(0, 50);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     for _ in 0..2000 {
         pair.run_rounds(1);
         assert!(!pair.nodes[1].storage.is_damaged(GROUP));
@@ -869,7 +869,7 @@ fn create_pair_with_one_dropped_tombstone() -> NodePair {
     pair.nodes[0].commit_entry(GROUP, pair.log.push_records(&records, None));
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 52..100);
     pair.nodes[0].run_checkpoint();
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.salvage_without_index(0, 51);
     let trim = pair.log.push_command(CommandEncoder::default().encode_trim(100));
     pair.commit_on_both(trim);
@@ -940,7 +940,7 @@ fn check_damage_to_small_run(byte_positions: std::ops::Range<usize>) {
     for position in byte_positions {
         pair.disks[0].flip_bit(name, position);
     }
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     pair.check_through_rewrites(|node| {
         assert_key_is_lost(node, 5, 1000);
         assert_eq!((0..1000).filter(|number| read_offset(node, *number, ALL_VALUES) != Ok(Some(*number))).count(), 1);
@@ -963,7 +963,7 @@ fn lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0() {
         }
         pair.nodes[0].run_for(Duration::from_secs(5));
         pair.damage_record(0, 0);
-        pair.salvage_and_transfer();
+        pair.salvage_and_state_sync();
         assert_eq!([0, 1].map(|node| pair.try_scan(node).is_ok()), [key.is_empty(); 2]);
         let entry = pair.log.push_records(&[(format_key(0), Some(vec![1]))], None);
         pair.commit_on_both(entry);
@@ -979,7 +979,7 @@ fn lost_expiry_blocks_a_scan_only_beside_a_lost_key_at_offset_0() {
 fn silent_source_counts_as_unreachable_and_not_as_a_refusal() {
     for is_file_missing in [true, false] {
         let mut pair = create_pair(100);
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         if is_file_missing {
             pair.delete_segment_file(0, 50);
         } else {
@@ -1003,15 +1003,15 @@ fn silent_source_counts_as_unreachable_and_not_as_a_refusal() {
 #[test]
 fn next_source_takes_over_from_a_silent_one() {
     let mut pair = create_pair(100);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.damage_record(0, 50);
     let [node, source] = &mut pair.nodes;
     for _ in 0..200 {
         node.storage.start_repair(GROUP, &[EMPTY_NODE_ID, NodeId(1)]);
         node.run_for(Duration::from_millis(500));
         for event in std::mem::take(&mut node.events) {
-            if let Event::SendTransferMessage { peer: NodeId(1), message } = event {
-                source.storage.handle_transfer_message(NodeId(0), message).unwrap();
+            if let Event::SendStateSyncMessage { peer: NodeId(1), message } = event {
+                source.storage.handle_state_sync_message(NodeId(0), message).unwrap();
             }
         }
         deliver_messages(source, NodeId(1), node);
@@ -1028,7 +1028,7 @@ fn expiry_that_was_lost_at_format_version_3_blocks_no_scan() {
     let expiry = CommandEncoder::default().encode_producer_expiry(&[EXPIRED_PRODUCER_ID, ProducerId(8)]);
     node.commit_entry(GROUP, pair.log.push_command(expiry));
     pair.restart_sender_on_fixture("version-3-lost-expiry", create_config_with_one_segment());
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     pair.run_rounds(500);
     assert_eq!(pair.try_scan(0), Ok(1));
 }
@@ -1042,7 +1042,7 @@ fn lookup_that_spans_a_salvage_does_not_cache_the_lost_key() {
     let results: Vec<_> = node.jobs.drain(..).map(|job| job.run()).collect();
     assert_eq!(results.len(), 1);
     pair.damage_record(0, 50);
-    pair.salvage_and_transfer();
+    pair.salvage_and_state_sync();
     results.into_iter().for_each(|result| pair.nodes[0].storage.complete_job(result));
     pair.run_rounds(1);
     pair.nodes.iter_mut().for_each(|node| assert_key_is_lost(node, 50, 50));

@@ -1,10 +1,10 @@
-//! Two nodes with a replica of one group, which exchange the messages of transfers and repairs.
+//! Two nodes with a replica of one group, which exchange the messages of state syncs and repairs.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use twinlog_consensus::NodeId;
-use twinlog_storage::{ClusterVersion, Event, SimulatedFileSystem, StorageConfig, TransferOutcome};
+use twinlog_storage::{ClusterVersion, Event, SimulatedFileSystem, StateSyncOutcome, StorageConfig};
 
 use crate::model::ModelLog;
 use crate::node::{GROUP, TestNode, find_bytes, format_value};
@@ -13,7 +13,7 @@ pub struct NodePair {
     pub disks: [SimulatedFileSystem; 2],
     pub nodes: [TestNode; 2],
     pub log: ModelLog,
-    pub outcomes: Vec<TransferOutcome>,
+    pub outcomes: Vec<StateSyncOutcome>,
     pub delivered_messages: Vec<Bytes>,
     /// The number of the variant of the messages that are not delivered.
     pub dropped_message_kind: Option<u8>,
@@ -55,14 +55,14 @@ impl NodePair {
         for event in std::mem::take(&mut self.nodes[node].events) {
             match event {
                 // The kind follows the version and the group.
-                Event::SendTransferMessage { message, .. } if Some(message[2]) == self.dropped_message_kind => {}
-                Event::SendTransferMessage { message, .. } => {
+                Event::SendStateSyncMessage { message, .. } if Some(message[2]) == self.dropped_message_kind => {}
+                Event::SendStateSyncMessage { message, .. } => {
                     self.delivered_messages.push(message.clone());
-                    self.nodes[1 - node].storage.handle_transfer_message(NodeId(node as u32), message).unwrap();
+                    self.nodes[1 - node].storage.handle_state_sync_message(NodeId(node as u32), message).unwrap();
                 }
                 Event::SnapshotStaged { .. } => assert!(self.nodes[node].storage.install_snapshot(GROUP).is_ok()),
                 Event::RepairNeeded { .. } => self.nodes[node].storage.start_repair(GROUP, &[NodeId(1 - node as u32)]),
-                Event::TransferEnded { outcome, .. } => self.outcomes.push(outcome),
+                Event::StateSyncEnded { outcome, .. } => self.outcomes.push(outcome),
                 _ => {}
             }
         }
@@ -80,16 +80,16 @@ impl NodePair {
         panic!("the condition does not hold after 2000 rounds");
     }
 
-    pub fn start_transfer(&mut self) {
-        self.nodes[0].storage.start_transfer(GROUP, NodeId(1), Bytes::new()).unwrap();
+    pub fn start_state_sync(&mut self) {
+        self.nodes[0].storage.start_state_sync(GROUP, NodeId(1), Bytes::new()).unwrap();
     }
 
-    /// Runs a whole transfer, checks the result, and returns the bytes that it took.
-    pub fn transfer_snapshot(&mut self) -> u64 {
+    /// Runs a whole state sync, checks the result, and returns the bytes that it took.
+    pub fn sync_snapshot(&mut self) -> u64 {
         let previous_bytes = self.nodes[1].get_metric("transfer_received_bytes");
-        self.start_transfer();
+        self.start_state_sync();
         self.run_rounds(200);
-        assert_eq!(self.outcomes.pop(), Some(TransferOutcome::Completed(self.log.get_last_index())));
+        assert_eq!(self.outcomes.pop(), Some(StateSyncOutcome::Completed(self.log.get_last_index())));
         self.nodes[1].verify_group(GROUP, &self.log);
         self.nodes[1].get_metric("transfer_received_bytes") - previous_bytes
     }

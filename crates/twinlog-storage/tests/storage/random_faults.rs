@@ -1,4 +1,4 @@
-//! A leader and a follower under random writes, reads, transfers, crashes and disk faults, checked against a model.
+//! A leader and a follower under random writes, reads, state syncs, crashes and disk faults, checked against a model.
 //!
 //! Jobs run in random order, and a crash can stop any of them between any two file operations.
 
@@ -63,7 +63,7 @@ struct Simulation {
     members: [Member; 2],
     /// The entries that are committed for good: they are durable on the leader.
     committed: [ModelLog; GROUP_COUNT],
-    is_transferring: [bool; GROUP_COUNT],
+    is_syncing: [bool; GROUP_COUNT],
     /// The scans between two pages. The next page can go to either member.
     scans: [Option<ModelScan>; GROUP_COUNT],
     /// Supplies terms, boot IDs, producer IDs and values.
@@ -241,7 +241,7 @@ impl Simulation {
         leader.node.storage.commit(get_group_id(group), LogIndex(safe_length as u64)).unwrap();
     }
 
-    /// Sends committed entries, which the follower applies before they are durable there, or starts a transfer.
+    /// Sends committed entries, which the follower applies before they are durable there, or starts a state sync.
     fn replicate_group(&mut self, group: usize) {
         let ([leader, follower], group_id) = (&mut self.members, get_group_id(group));
         let next_index = follower.node.get_last_index(group_id).get_next();
@@ -249,10 +249,10 @@ impl Simulation {
         if next_index < log.get_first_sendable_index()
             || (next_index <= log.get_checkpoint_index() && self.random.random_bool(0.5))
         {
-            if !self.is_transferring[group] {
-                let result = leader.node.storage.start_transfer(group_id, NodeId(1), Bytes::new());
+            if !self.is_syncing[group] {
+                let result = leader.node.storage.start_state_sync(group_id, NodeId(1), Bytes::new());
                 assert!(result.is_ok() || self.coverage.contains_key("bit flips"), "{result:?}");
-                self.is_transferring[group] = result.is_ok();
+                self.is_syncing[group] = result.is_ok();
             }
             return;
         }
@@ -410,8 +410,8 @@ impl Simulation {
             }
             7 if member == FOLLOWER => self.remove_follower_replica(group),
             7 => {
-                self.members[LEADER].node.storage.cancel_transfer(get_group_id(group));
-                self.is_transferring[group] = false;
+                self.members[LEADER].node.storage.cancel_state_sync(get_group_id(group));
+                self.is_syncing[group] = false;
             }
             _ => self.members.iter().for_each(|member| member.disk.set_capacity(None)),
         }
@@ -449,7 +449,7 @@ impl Simulation {
         if !member.inbox.is_empty() {
             let message = member.inbox.remove(0);
             if self.random.random_bool(0.99) {
-                member.node.storage.handle_transfer_message(NodeId(1 - member_index as u32), message).unwrap();
+                member.node.storage.handle_state_sync_message(NodeId(1 - member_index as u32), message).unwrap();
             }
         }
         while let Some(event) = self.members[member_index]
@@ -479,7 +479,7 @@ impl Simulation {
                     self.check_read(member_index, group, read, event);
                 }
             }
-            Event::SendTransferMessage { peer, message } => self.members[peer.0 as usize].inbox.push(message),
+            Event::SendStateSyncMessage { peer, message } => self.members[peer.0 as usize].inbox.push(message),
             Event::SnapshotStaged { group_id, summary, .. } => {
                 let (group, last_index) = (group_id.0 as usize, summary.get_last_index());
                 if last_index <= member.node.get_last_index(group_id) {
@@ -490,7 +490,7 @@ impl Simulation {
                     losses::install_snapshot_without_loss(&mut member.node.storage, group_id, &self.committed[group]);
                 member.record_write(result);
             }
-            Event::TransferEnded { group_id, .. } => self.is_transferring[group_id.0 as usize] = false,
+            Event::StateSyncEnded { group_id, .. } => self.is_syncing[group_id.0 as usize] = false,
             Event::RepairNeeded { group_id } => {
                 assert!(
                     self.coverage.contains_key("bit flips"),
@@ -543,7 +543,7 @@ impl Simulation {
         member.history = vec![(WriteSequence(0), member.model.clone())];
         (member.results, member.reads, member.inbox) = Default::default();
         if member_index == LEADER {
-            self.is_transferring = Default::default();
+            self.is_syncing = Default::default();
         }
         if self.random.random_bool(0.3) {
             member.verify_groups(&self.committed);
@@ -629,7 +629,7 @@ fn run_seed(seed: u64, has_losses: bool) -> BTreeMap<&'static str, u64> {
         random: SmallRng::seed_from_u64(seed),
         members: [Member::new(LEADER), Member::new(FOLLOWER)],
         committed: Default::default(),
-        is_transferring: Default::default(),
+        is_syncing: Default::default(),
         scans: Default::default(),
         counter: 1,
         coverage: BTreeMap::new(),

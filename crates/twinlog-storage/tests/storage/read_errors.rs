@@ -33,7 +33,7 @@ fn only_copy_survives_read_errors_of_one_file_for_minutes_and_of_all_files_for_l
         assert!(pair.nodes[0].storage.is_damaged(GROUP));
         pair.disks[0].end_read_errors();
         pair.run_until(|pair| !pair.nodes[0].storage.is_damaged(GROUP));
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
     }
 }
 
@@ -55,7 +55,7 @@ fn bad_sectors_of_the_only_copy_cost_only_their_blocks_and_one_delay() {
     let config = StorageConfig { scrub_bytes_per_second: 0, ..StorageConfig::new_for_simulation() };
     let mut pair = NodePair::new(300, config);
     OFFSETS.into_iter().for_each(|offset| fail_reads_of_record(&pair.disks[0], "data", offset));
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(6 * ROUNDS_PER_MINUTE);
     let lost_ranges = pair.nodes[0].storage.list_lost_offsets(GROUP);
     assert_eq!(lost_ranges.len(), OFFSETS.len());
@@ -69,7 +69,7 @@ fn bad_sectors_of_the_only_copy_cost_only_their_blocks_and_one_delay() {
 fn bad_sector_in_any_data_file_is_repaired() {
     let create_pair = || {
         let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         pair
     };
     let list_names = |pair: &NodePair| {
@@ -136,7 +136,7 @@ fn undeletable_data_file_keeps_no_other_from_being_deleted() {
 fn read_errors_of_the_source_postpone_the_salvage_for_five_minutes() {
     for (minute_count, expected_salvage_count) in [(4, 0), (6, 1)] {
         let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         pair.disks[1].fail_reads(".data", ALL_BYTES);
         pair.damage_record(0, 50);
         pair.run_rounds(minute_count * ROUNDS_PER_MINUTE);
@@ -151,7 +151,7 @@ fn read_errors_of_the_source_postpone_the_salvage_for_five_minutes() {
 fn source_whose_read_errors_have_ended_no_longer_postpones_the_salvage() {
     for (is_reachable, expected_salvage_count) in [(false, 0), (true, 1)] {
         let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         pair.disks[1].fail_reads(".data", ALL_BYTES);
         pair.damage_record(0, 50);
         pair.run_rounds(ROUNDS_PER_MINUTE / 20);
@@ -194,7 +194,7 @@ fn replica_without_a_source_gives_up_a_missing_or_unreadable_file_only_on_a_full
 fn repair_of_read_errors_leaves_a_full_disk_its_last_space_for_five_minutes() {
     let config = StorageConfig { min_free_disk_bytes: 1 << 20, ..StorageConfig::new_for_simulation() };
     let mut pair = NodePair::new(100, config);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.disks[0].set_capacity(Some(pair.disks[0].get_used_bytes() + (256 << 10)));
     pair.run_rounds(100);
     fail_reads_of_record(&pair.disks[0], "data", 50);

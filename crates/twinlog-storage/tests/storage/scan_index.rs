@@ -118,11 +118,11 @@ fn data_of_version_6_gets_its_scan_index_when_the_version_rises() {
 }
 
 #[test]
-fn receiver_of_segments_builds_its_scan_index_and_keeps_it_in_the_next_transfer() {
+fn receiver_of_segments_builds_its_scan_index_and_keeps_it_in_the_next_state_sync() {
     let mut pair = NodePair::new(0, create_config());
     for _ in 0..2 {
         commit_payments(&mut pair.nodes[0], &mut pair.log, 500);
-        pair.transfer_snapshot();
+        pair.sync_snapshot();
         assert_scans_use_index(&mut pair.nodes[1], &pair.disks[1], &pair.log);
     }
 }
@@ -220,7 +220,7 @@ fn balance_that_returns_after_its_loss_is_scanned() {
     let account = RecordRef { key: b"account/dormant", value: b"77", ..RecordRef::default() };
     commit_records(&mut pair.nodes[0], &mut pair.log, &[account]);
     commit_payments(&mut pair.nodes[0], &mut pair.log, 100);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.flip_bit_in(0, b"account/dormant77");
     pair.nodes[0].run_for(Duration::from_secs(400));
     pair.nodes.iter_mut().for_each(|node| node.storage.raise_format_version(ClusterVersion::V7));

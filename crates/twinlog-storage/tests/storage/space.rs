@@ -1,4 +1,4 @@
-//! Disks of a limited size, and transfers that cannot advance.
+//! Disks of a limited size, and state syncs that cannot advance.
 
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use twinlog_consensus::{Entry, GroupId, LogIndex, NodeId};
 use twinlog_state_machine::{CommandEncoder, RecordRef};
 use twinlog_storage::{
-    Event, FileSystem, Job, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StorageConfig, TransferOutcome,
+    Event, FileSystem, Job, OfflineReader, PAGE_BYTES, SimulatedFileSystem, StateSyncOutcome, StorageConfig,
 };
 
 use crate::model::{ModelLog, create_idempotent_result};
@@ -188,10 +188,10 @@ fn receiver_without_space_compacts_the_entries_that_it_holds_for_a_peer() {
     receiver.trim_group(OTHER_GROUP, &mut other_log, 2000);
     set_free_bytes(&pair.disks[1], MIN_FREE_BYTES + (40 << 10));
     pair.run_rounds(100);
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(300);
-    assert_eq!(pair.outcomes.pop(), Some(TransferOutcome::Failed));
-    pair.transfer_snapshot();
+    assert_eq!(pair.outcomes.pop(), Some(StateSyncOutcome::Failed));
+    pair.sync_snapshot();
 }
 
 #[test]
@@ -269,7 +269,7 @@ fn trim_frees_shared_files_whose_live_records_exceed_the_free_space() {
 }
 
 #[test]
-fn transfer_to_a_receiver_that_only_answers_probes_ends_and_releases_compaction() {
+fn state_sync_to_a_receiver_that_only_answers_probes_ends_and_releases_compaction() {
     let mut sender = TestNode::open(&SimulatedFileSystem::default());
     let mut log = sender.create_group(GROUP);
     sender.put_keys(GROUP, &mut log, [1; 1000]);
@@ -277,7 +277,7 @@ fn transfer_to_a_receiver_that_only_answers_probes_ends_and_releases_compaction(
     let receiver_disk = SimulatedFileSystem::default();
     let mut receiver = TestNode::open_with_config(&receiver_disk, StorageConfig::new_for_simulation(), 1);
     receiver.storage.create_replica(GROUP, Bytes::new()).unwrap();
-    sender.storage.start_transfer(GROUP, NodeId(1), Bytes::new()).unwrap();
+    sender.storage.start_state_sync(GROUP, NodeId(1), Bytes::new()).unwrap();
     let end_offset = log.get_next_offset();
     sender.trim_group(GROUP, &mut log, end_offset);
 
@@ -286,22 +286,22 @@ fn transfer_to_a_receiver_that_only_answers_probes_ends_and_releases_compaction(
         sender.run_for(Duration::from_millis(100));
         for event in std::mem::take(&mut sender.events) {
             match event {
-                Event::SendTransferMessage { message, .. } => {
-                    receiver.storage.handle_transfer_message(NodeId(0), message).unwrap()
+                Event::SendStateSyncMessage { message, .. } => {
+                    receiver.storage.handle_state_sync_message(NodeId(0), message).unwrap()
                 }
-                Event::TransferEnded { outcome, .. } => outcomes.push(outcome),
+                Event::StateSyncEnded { outcome, .. } => outcomes.push(outcome),
                 _ => {}
             }
         }
         // The receiver's jobs never run.
         receiver.storage.poll_jobs(sender.now, &mut receiver.jobs);
         while let Some(event) = receiver.storage.poll_event() {
-            if let Event::SendTransferMessage { message, .. } = event {
-                sender.storage.handle_transfer_message(NodeId(1), message).unwrap();
+            if let Event::SendStateSyncMessage { message, .. } = event {
+                sender.storage.handle_state_sync_message(NodeId(1), message).unwrap();
             }
         }
     }
-    assert_eq!(outcomes, [TransferOutcome::Failed]);
+    assert_eq!(outcomes, [StateSyncOutcome::Failed]);
     assert!(sender.get_metric("segment_bytes") < 1000);
 }
 
@@ -315,20 +315,20 @@ fn receiver_that_is_not_full_refuses_a_snapshot_while_it_cannot_request_a_chunk(
     pair.run_rounds(100);
     assert!(!pair.nodes[1].storage.get_pressure().is_disk_full);
 
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(200);
-    assert_eq!(pair.outcomes.pop(), Some(TransferOutcome::Failed));
+    assert_eq!(pair.outcomes.pop(), Some(StateSyncOutcome::Failed));
     assert!(pair.nodes[1].storage.lacks_space_for_snapshot(GROUP));
 
     pair.disks[1].set_capacity(None);
     pair.run_rounds(100);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
 }
 
 #[test]
 fn stored_bytes_include_the_padding_of_data_files() {
     let mut pair = NodePair::new(300, StorageConfig { segment_bytes: 2 << 10, ..StorageConfig::new_for_simulation() });
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.run_rounds(1000);
     for (disk, node) in pair.disks.iter().zip(&pair.nodes) {
         let files = disk.list_files().unwrap();
@@ -443,7 +443,7 @@ fn checkpoint_of_a_trimmed_tombstone_during_a_full_pass_does_not_revive_its_key(
     pair.disks[0].set_capacity(None);
     node.storage.complete_job(step.run());
     node.run_for(Duration::from_secs(10));
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
 }
 
 /// Returns a node whose trimmed segments retain large values of deleted keys.

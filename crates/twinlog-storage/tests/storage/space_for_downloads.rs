@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinlog_consensus::NodeId;
-use twinlog_storage::{FileSystem, StorageConfig, TransferOutcome};
+use twinlog_storage::{FileSystem, StateSyncOutcome, StorageConfig};
 
 use crate::node::{GROUP, OTHER_GROUP, format_key};
 use crate::node_pair::NodePair;
@@ -12,7 +12,7 @@ use crate::space::set_free_bytes;
 /// Returns two equal replicas of 100 records.
 fn create_pair() -> NodePair {
     let mut pair = NodePair::new(100, StorageConfig::new_for_simulation());
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     pair.run_rounds(500);
     pair
 }
@@ -29,9 +29,9 @@ fn fill_receiver_disk(pair: &mut NodePair) {
 fn offer_snapshot_to_full_disk(pair: &mut NodePair) {
     pair.nodes[0].run_checkpoint();
     fill_receiver_disk(pair);
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(200);
-    assert_eq!(pair.outcomes.pop(), Some(TransferOutcome::Failed));
+    assert_eq!(pair.outcomes.pop(), Some(StateSyncOutcome::Failed));
 }
 
 #[test]
@@ -66,8 +66,8 @@ fn shortage_lasts_while_downloads_run_out_of_space() {
     let mut pair = NodePair::new(2000, StorageConfig::new_for_simulation());
     set_free_bytes(&pair.disks[1], 150 << 10);
     for attempt in 0..3 {
-        pair.start_transfer();
-        pair.run_until(|pair| pair.outcomes.pop() == Some(TransferOutcome::Failed));
+        pair.start_state_sync();
+        pair.run_until(|pair| pair.outcomes.pop() == Some(StateSyncOutcome::Failed));
         pair.run_rounds(350);
         assert!(!pair.nodes[1].storage.get_pressure().is_disk_full);
         assert!(pair.nodes[1].storage.lacks_space_for_snapshot(GROUP), "attempt {attempt}");
@@ -113,7 +113,7 @@ fn download_of_a_repair_gets_the_reserve() {
 fn repair_uses_the_key_index_if_the_compacted_prefix_does_not_fit_twice() {
     let mut pair = NodePair::new(2000, StorageConfig::new_for_simulation());
     pair.delete_key_and_compact(10);
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(1500);
     let free_bytes = 100 << 10;
     assert!(pair.nodes[1].get_metric("segment_bytes") > 2 * free_bytes);
@@ -128,9 +128,9 @@ fn repair_uses_the_key_index_if_the_compacted_prefix_does_not_fit_twice() {
 fn download_whose_files_are_larger_than_its_chunks_leaves_a_full_disk_its_last_space() {
     let min_free_disk_bytes = 256 << 10;
     let config =
-        StorageConfig { min_free_disk_bytes, transfer_chunk_bytes: 4 << 10, ..StorageConfig::new_for_simulation() };
+        StorageConfig { min_free_disk_bytes, state_sync_chunk_bytes: 4 << 10, ..StorageConfig::new_for_simulation() };
     let mut pair = NodePair::new(2000, config);
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     // Every record outlives the trim, so the next snapshot replaces as much as it brings.
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 2000..2100);
     pair.nodes[0].trim_group(GROUP, &mut pair.log, 2100);
@@ -139,7 +139,7 @@ fn download_whose_files_are_larger_than_its_chunks_leaves_a_full_disk_its_last_s
     let (previous_bytes, mut min_available_bytes) = (pair.nodes[1].get_metric("transfer_received_bytes"), u64::MAX);
     for round in 0..2000 {
         if round % 500 == 0 {
-            pair.start_transfer();
+            pair.start_state_sync();
         }
         pair.run_rounds(1);
         min_available_bytes = min_available_bytes.min(pair.disks[1].get_available_bytes().unwrap());
@@ -150,7 +150,7 @@ fn download_whose_files_are_larger_than_its_chunks_leaves_a_full_disk_its_last_s
 
 fn create_large_pair() -> NodePair {
     let mut pair = NodePair::new(2000, StorageConfig::new_for_simulation());
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_rounds(1500);
     pair
 }

@@ -193,7 +193,7 @@ fn overwritten_large_values_do_not_accumulate_beside_many_small_ones() {
 }
 
 #[test]
-fn neither_a_merge_nor_a_transfer_delays_retention_by_more_than_a_day() {
+fn neither_a_merge_nor_a_state_sync_delays_retention_by_more_than_a_day() {
     const HOUR_MS: u64 = 3_600_000;
     // The first segment has no timestamp.
     let mut pair = NodePair::new(0, StorageConfig::new_for_simulation());
@@ -203,14 +203,14 @@ fn neither_a_merge_nor_a_transfer_delays_retention_by_more_than_a_day() {
         pair.nodes[0].commit_entry(GROUP, pair.log.push_command(command));
         pair.nodes[0].run_checkpoint();
     }
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     let limits = RetentionLimits { min_timestamp_ms: Some(HOUR_MS), max_bytes: None };
     let offsets = pair.nodes.each_ref().map(|node| node.storage.get_log(GROUP).unwrap().get_retention_offset(limits));
     assert_eq!(offsets, [Some(1); 2]);
 }
 
 #[test]
-fn expiry_of_idempotency_keys_restarts_no_transfer() {
+fn expiry_of_idempotency_keys_restarts_no_state_sync() {
     let mut pair = NodePair::new(0, StorageConfig { segment_bytes: 1 << 20, ..StorageConfig::new_for_simulation() });
     let node = &mut pair.nodes[0];
     let mut logs = [(GROUP, pair.log.clone()), (OTHER_GROUP, node.create_group(OTHER_GROUP))];
@@ -225,7 +225,7 @@ fn expiry_of_idempotency_keys_restarts_no_transfer() {
     }
     node.run_checkpoint();
     let snapshot_index = node.get_last_index(GROUP);
-    pair.start_transfer();
+    pair.start_state_sync();
     pair.run_node(0);
     for (group_id, log) in &mut logs {
         let expiry = CommandEncoder::default().encode_idempotency_key_expiry(log.get_last_index().get_next());
@@ -233,5 +233,5 @@ fn expiry_of_idempotency_keys_restarts_no_transfer() {
     }
     pair.nodes[0].run_for(Duration::from_secs(10));
     pair.run_until(|pair| !pair.outcomes.is_empty());
-    assert_eq!(pair.outcomes, [twinlog_storage::TransferOutcome::Completed(snapshot_index)]);
+    assert_eq!(pair.outcomes, [twinlog_storage::StateSyncOutcome::Completed(snapshot_index)]);
 }

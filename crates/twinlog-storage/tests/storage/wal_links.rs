@@ -32,7 +32,7 @@ fn create_image(version: ClusterVersion) -> (DiskImage, ModelLog) {
     let mut pair = NodePair::new_at_version(0, create_config(), version);
     pair.nodes[0].put_keys(GROUP, &mut pair.log, 0..3);
     let first_manifest = pair.disks[1].save_image().0.remove_entry("manifest");
-    pair.transfer_snapshot();
+    pair.sync_snapshot();
     let (node, mut log) = (&mut pair.nodes[1], pair.log);
     for (term, generation) in [(2, 1), (3, 1), (4, 2), (5, 2)] {
         let last_index = log.get_last_index();

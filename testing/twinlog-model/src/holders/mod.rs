@@ -92,7 +92,7 @@ impl HolderNode {
         }
     }
 
-    /// Returns the first entry that `read` asks for, durable or not. So each reply to a seal has one entry.
+    /// Returns the first entry that `read` asks for, durable or not. So each reply to a close has one entry.
     fn read_entry(&self, read: TailRead) -> Entry {
         let mut disk = self.disk.clone();
         self.pending_writes.iter().for_each(|write| drop(apply_write(&mut disk, write.clone())));
@@ -188,7 +188,7 @@ impl World {
                 add_action(HolderAction::SetSpace(TailSpace::Exhausted));
             }
             let Some(first_tail) = node.holder.iterate_tails().next() else { continue };
-            [HolderAction::Seal, HolderAction::Trim, HolderAction::BackUpDisk]
+            [HolderAction::Close, HolderAction::Trim, HolderAction::BackUpDisk]
                 .into_iter()
                 .chain([DiskCheckResult::Displaced, DiskCheckResult::RolledBack].map(HolderAction::InvalidateDisk))
                 .for_each(&mut add_action);
@@ -216,7 +216,7 @@ impl World {
         actions.extend(replica.get_awaited_holder().map(|_| Action::ReportHolderFailure(index)));
         actions.extend(replica.get_holder().map(|_| Action::Resign(index)));
         let may_consent = self.tail_use == TailUse::Repair && self.holders.iter().all(|holder| !holder.was_swapped);
-        actions.extend(replica.get_tail_check().filter(|_| may_consent).map(|_| Action::AllowTakeover(index)));
+        actions.extend(replica.get_tail_check().filter(|_| may_consent).map(|_| Action::AllowTailFailover(index)));
         let may_bypass = self.holders.iter().all(|holder| !holder.was_swapped) && !replica.is_bypassing_peer();
         let is_settled = matches!(replica.get_commit_mode(), Some(CommitMode::Paired | CommitMode::Solo));
         actions.extend((may_bypass && is_settled).then_some(Action::Bypass(index)));
@@ -348,8 +348,8 @@ impl World {
             HolderAction::CallRecord(call_index) => self.call_holder_record(index, call_index)?,
             HolderAction::Prefill(node) => self.send_prefill(node, index)?,
             HolderAction::ResetLink(node) => self.reset_holder_link(node, index)?,
-            HolderAction::Seal => self.call_holder(index, |holder, context| {
-                list_keys(holder).into_iter().for_each(|key| holder.seal_tail(context, key));
+            HolderAction::Close => self.call_holder(index, |holder, context| {
+                list_keys(holder).into_iter().for_each(|key| holder.close_tail(context, key));
             }),
             HolderAction::Trim => self.call_holder_with_detector(index, true, |holder, context| {
                 list_keys(holder).into_iter().for_each(|key| _ = holder.trim_tail(context, key));

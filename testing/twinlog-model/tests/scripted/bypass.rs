@@ -114,7 +114,7 @@ fn peer_that_has_left_needs_consent() {
     group.assert_solo(A);
     fail_over(&mut group);
     assert!(!group.is_leader(B));
-    group.run(Action::AllowTakeover(B));
+    group.run(Action::AllowTailFailover(B));
     group.assert_solo(B);
 }
 
@@ -144,7 +144,7 @@ fn renewed_fence_lets_the_holder_delete_the_entries_that_the_peer_has() {
 
 #[test]
 fn released_tail_elects_the_peer_unless_that_has_rebooted() {
-    for (kind, expects_takeover) in [(RestartKind::Crash, true), (RestartKind::Reboot, false)] {
+    for (kind, expects_tail_failover) in [(RestartKind::Crash, true), (RestartKind::Reboot, false)] {
         let mut group = start_bypass();
         group.release(Hold::Flushes(B));
         group.hold(Hold::MessagesFrom(HOLDER));
@@ -153,7 +153,7 @@ fn released_tail_elects_the_peer_unless_that_has_rebooted() {
         group.release(Hold::MessagesFrom(HOLDER));
         group.restart(B, kind);
         group.campaign_alone(B);
-        assert_eq!(group.is_leader(B), expects_takeover, "{kind:?}");
+        assert_eq!(group.is_leader(B), expects_tail_failover, "{kind:?}");
     }
 }
 

@@ -153,7 +153,7 @@ fn earlier_witness_vote_is_not_taken_for_the_success_of_a_timed_out_one() {
     group.run(Action::Disconnect(A, B));
     group.campaign_alone(B);
     group.connect_and_pair(B, A);
-    group.run(Action::Transfer(B));
+    group.run(Action::Handover(B));
     group.run(Action::Disconnect(A, B));
     group.hold(Hold::Requests(B));
     group.campaign_alone(B);
@@ -163,7 +163,7 @@ fn earlier_witness_vote_is_not_taken_for_the_success_of_a_timed_out_one() {
     // A move epoch would wait for the old peer.
     group.run(Action::Fence(A));
     group.replace_peer(A, C);
-    group.run(Action::Transfer(A));
+    group.run(Action::Handover(A));
     group.cut_and_fence(C, A);
     assert_eq!((group.get_register().term.0, group.get_register().voted_for), (4, None));
     group.time_out_call(B);

@@ -1,4 +1,4 @@
-//! Replacement (R11), forced recovery (R12), loss of the store (R13), snapshots (R14) and transfer (R15).
+//! Replacement (R11), forced recovery (R12), loss of the store (R13), snapshots (R14) and handover (R15).
 
 use twinlog_consensus::{
     BlockedReason, CommitMode, Generation, GroupState, PeerHealth, RegisterError, Role, StopReason, StoreId,
@@ -246,11 +246,11 @@ fn late_snapshot_does_not_remove_acknowledged_entries() {
 }
 
 #[test]
-fn transfer_waits_until_the_peer_holds_the_whole_log() {
+fn handover_waits_until_the_peer_holds_the_whole_log() {
     let mut group = TestGroup::start_paired();
     group.hold(Hold::AppendsFrom(A));
     group.run(Action::Append(A));
-    group.run(Action::Transfer(A));
+    group.run(Action::Handover(A));
     let expected_last_index = group.get_replica(A).get_log().get_last_index();
     group.run(Action::Append(A));
     assert_eq!((group.get_term(B), group.get_replica(A).get_log().get_last_index()), (1, expected_last_index));
@@ -260,22 +260,22 @@ fn transfer_waits_until_the_peer_holds_the_whole_log() {
 }
 
 #[test]
-fn transfer_is_refused_until_the_register_names_both_replicas() {
+fn handover_is_refused_until_the_register_names_both_replicas() {
     let mut group = TestGroup::start_solo();
     group.hold(Hold::Requests(A));
     group.connect_and_pair(A, B);
-    group.run(Action::Transfer(A));
+    group.run(Action::Handover(A));
     assert_eq!(group.get_status(A).group_state, GroupState::CatchingUp);
     group.assert_commits(A);
 }
 
 #[test]
-fn cancelled_transfer_accepts_commands_again() {
+fn cancelled_handover_accepts_commands_again() {
     let mut group = TestGroup::start_paired();
     group.hold(Hold::AcknowledgementsFrom(B));
     group.run(Action::Append(A));
-    group.run(Action::Transfer(A));
-    group.run(Action::CancelTransfer(A));
+    group.run(Action::Handover(A));
+    group.run(Action::CancelHandover(A));
     group.release(Hold::AcknowledgementsFrom(B));
     group.assert_paired(A);
 }

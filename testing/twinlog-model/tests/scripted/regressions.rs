@@ -175,7 +175,7 @@ fn late_messages_of_an_ended_process_do_not_confirm_it_as_leader() {
 fn repeated_vote_request_is_answered_without_another_flush() {
     let mut group = TestGroup::start_paired();
     group.hold(Hold::Flushes(A));
-    group.run(Action::Transfer(A));
+    group.run(Action::Handover(A));
     group.run(Action::Disconnect(A, B));
     group.run(Action::Flush(A));
     assert!(!group.is_leader(A) && !group.is_leader(B));

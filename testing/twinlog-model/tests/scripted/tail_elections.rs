@@ -19,7 +19,7 @@ fn start_unrecorded_rejoin() -> TestGroup {
     group
 }
 
-/// Returns a group in which a clone of the survivor leads, while the original has not heard of the seal.
+/// Returns a group in which a clone of the survivor leads, while the original has not heard of the close.
 fn start_elected_clone() -> TestGroup {
     let mut group = TestGroup::start_with_holders(2, Repair);
     group.run(Action::Fence(A));

@@ -137,13 +137,13 @@ fn learner_replaces_the_peer_behind_a_fence_without_a_holder() {
 
 #[test]
 fn leader_that_was_reverted_with_its_memory_finds_out_from_the_holder() {
-    for (new_entry_count, is_sealed) in [(0, false), (1, false), (2, false), (1, true)] {
+    for (new_entry_count, is_closed) in [(0, false), (1, false), (2, false), (1, true)] {
         let mut group = TestGroup::start_tail_epoch(Repair);
         let expected_log = group.get_replica(A).get_log().clone();
         group.run(Action::BackUpMemory(A));
         group.assert_commits(A);
-        if is_sealed {
-            group.run(Action::Holder(HOLDER, HolderAction::Seal));
+        if is_closed {
+            group.run(Action::Holder(HOLDER, HolderAction::Close));
         }
         group.hold(Hold::MessagesFrom(HOLDER));
         group.run(Action::RevertMemory(A));

@@ -5,7 +5,7 @@ use twinlog_model::{Action, HolderAction, RestartKind};
 
 use crate::test_group::*;
 
-const SEAL: Action = Action::Holder(HOLDER, HolderAction::Seal);
+const CLOSE: Action = Action::Holder(HOLDER, HolderAction::Close);
 const PAIR: Action = Action::PairWith { leader: A, follower: B };
 
 fn start_witness_outage(group: &mut TestGroup) {
@@ -32,9 +32,9 @@ fn start_failed_fence() -> TestGroup {
 }
 
 #[test]
-fn sealed_tail_is_released_and_then_supports_no_restored_survivor() {
+fn closed_tail_is_released_and_then_supports_no_restored_survivor() {
     let mut group = TestGroup::start_tail_epoch(Repair);
-    group.run(SEAL);
+    group.run(CLOSE);
     start_witness_outage(&mut group);
     group.connect_and_pair(A, B);
     group.assert_commits(A);
@@ -193,11 +193,11 @@ fn release_does_not_replace_a_tail_that_a_reverted_holder_has_lost() {
 
 #[test]
 #[ignore = "expected failure: only the process that has started a tail can have it released"]
-fn takeover_that_a_witness_outage_interrupts_ends_with_the_return_of_the_survivor() {
+fn tail_failover_that_a_witness_outage_interrupts_ends_with_the_return_of_the_survivor() {
     let mut group = TestGroup::start_tail_epoch(Repair);
     group.campaign_alone(B);
     start_witness_outage(&mut group);
-    group.run(Action::AllowTakeover(B));
+    group.run(Action::AllowTailFailover(B));
     while !group.is_leader(B) {
         group.run(Action::ExecuteCall(B));
     }

@@ -13,10 +13,10 @@ fn campaign_without_holder(group: &mut TestGroup) {
 #[test]
 fn survivor_that_has_resigned_needs_neither_its_holder_nor_its_peer() {
     for kind in [RestartKind::Crash, RestartKind::Reboot] {
-        for is_sealed in [false, true] {
+        for is_closed in [false, true] {
             let mut group = TestGroup::start_tail_epoch(Repair);
-            if is_sealed {
-                group.run(Action::Holder(HOLDER, HolderAction::Seal));
+            if is_closed {
+                group.run(Action::Holder(HOLDER, HolderAction::Close));
             }
             group.run(Action::Resign(A));
             group.restart(A, kind);
@@ -33,7 +33,7 @@ fn peer_takes_over_from_a_survivor_that_has_resigned() {
     group.run(Action::Resign(A));
     group.restart_holder(RestartKind::Reboot);
     group.campaign_alone(B);
-    group.run(Action::AllowTakeover(B));
+    group.run(Action::AllowTailFailover(B));
     group.assert_solo(B);
 }
 

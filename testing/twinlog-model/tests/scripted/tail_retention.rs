@@ -56,7 +56,7 @@ fn tail_that_is_not_retained_is_trimmed_only_while_its_leader_runs() {
         actions.into_iter().for_each(|action| group.run(action));
         group.campaign_alone(B);
         assert_eq!(group.get_replica(B).get_tail_check().and_then(|check| check.result), Some(expected));
-        group.run(Action::AllowTakeover(B));
+        group.run(Action::AllowTailFailover(B));
         assert_eq!(group.is_leader(B), expected == TailCheckResult::Complete);
     }
 }

@@ -414,7 +414,7 @@ fn largest_appends_replicate_and_catch_up_within_the_frame_limit() -> TestResult
     for bulk_transfer_threshold_bytes in [1, u64::MAX] {
         let mut config = SimulationConfig { has_client_trims: false, ..SimulationConfig::new(1, 2, 1) };
         config.shard.bulk_transfer_threshold_bytes = bulk_transfer_threshold_bytes;
-        config.storage.transfer_chunk_bytes = 4 << 20;
+        config.storage.state_sync_chunk_bytes = 4 << 20;
         config.storage.memory_budget_bytes = 256 << 20;
         let mut simulation = start_cluster(config)?;
         simulation.submit_largest_append(0);

@@ -151,7 +151,7 @@ fn long_second_cut_during_the_catch_up_does_not_time_the_barrier_out() -> TestRe
 #[test]
 fn chunk_that_takes_longer_than_the_timeout_counts_as_progress() -> TestResult {
     let mut config = create_config(0, true);
-    config.storage.transfer_chunk_bytes = 1 << 20;
+    config.storage.state_sync_chunk_bytes = 1 << 20;
     (config.group_count, config.max_value_bytes, config.storage.checkpoint_bytes) = (4, 600, 1 << 20);
     let mut simulation = cut_racks(config, |simulation| {
         simulation.run_for(20 * SECOND)?;
@@ -172,7 +172,7 @@ fn chunk_that_takes_longer_than_the_timeout_counts_as_progress() -> TestResult {
 fn catch_up_ends_on_a_link_of_half_a_megabit() -> TestResult {
     for seed in 0..8 {
         let mut config = create_config(seed, seed % 2 == 0);
-        (config.storage.transfer_chunk_bytes, config.storage.checkpoint_bytes) = (1 << 20, 1 << 20);
+        (config.storage.state_sync_chunk_bytes, config.storage.checkpoint_bytes) = (1 << 20, 1 << 20);
         let mut simulation = cut_racks(config, |simulation| {
             simulation.set_request_rate(20.0);
             simulation.run_for(2 * SECOND)?;

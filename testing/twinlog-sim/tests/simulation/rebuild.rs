@@ -32,14 +32,14 @@ struct Rebuild {
 
 impl Rebuild {
     /// Returns a cluster under transfers whose logs are compacted, so that no tail can hold a whole log.
-    fn prepare_cluster(seed: u64, transfer_bytes_per_second: u64) -> Result<Self, Violation> {
+    fn prepare_cluster(seed: u64, state_sync_bytes_per_second: u64) -> Result<Self, Violation> {
         let defaults = SimulationConfig::new(seed, NODE_COUNT, GROUP_COUNT);
         let mut simulation = start_cluster(SimulationConfig {
             transfer_share: 1.0,
             channel_message_loss: 0.0,
             has_client_trims: false,
             has_two_copy_appends: false,
-            storage: StorageConfig { transfer_bytes_per_second, ..defaults.storage },
+            storage: StorageConfig { state_sync_bytes_per_second, ..defaults.storage },
             ..defaults
         })?;
         simulation.run_for(8 * SECOND)?;

@@ -43,7 +43,7 @@ fn peer_and_learner_catch_up_while_checkpoints_outpace_transfers() -> TestResult
     let mut config = SimulationConfig { request_rate: 150.0, max_value_bytes: 600, ..SimulationConfig::new(1, 4, 1) };
     config.shard.bulk_transfer_threshold_bytes = 256;
     config.storage.checkpoint_bytes = 2 << 10;
-    config.storage.transfer_bytes_per_second = 128 << 10;
+    config.storage.state_sync_bytes_per_second = 128 << 10;
     catch_up_peer_and_learner(config, SECOND * 2)
 }
 
@@ -53,7 +53,7 @@ fn transfer_that_grows_while_it_is_queued_is_replaced_by_entries() -> TestResult
         let mut config = SimulationConfig::new(seed, 4, 1);
         // The load takes about half of the transfer rate, so each follower falls back while the other has its turn.
         (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 600, 3000);
-        config.storage.transfer_bytes_per_second = 128 << 10;
+        config.storage.state_sync_bytes_per_second = 128 << 10;
         catch_up_peer_and_learner(config, SECOND * 8)?;
     }
     Ok(())
@@ -113,8 +113,8 @@ fn small_backlog_does_not_wait_for_the_transfers_of_a_rebuild() -> TestResult {
         config.storage = StorageConfig {
             segment_bytes: 256 << 10,
             step_bytes: 16 << 10,
-            transfer_chunk_bytes: 16 << 10,
-            transfer_bytes_per_second: 256 << 10,
+            state_sync_chunk_bytes: 16 << 10,
+            state_sync_bytes_per_second: 256 << 10,
             ..StorageConfig::default()
         };
         let mut simulation = start_cluster(config)?;
@@ -281,7 +281,7 @@ fn create_throttled_config(seed: u64, node_count: u32) -> SimulationConfig {
     let mut config = SimulationConfig::new(seed, node_count, 1);
     (config.request_rate, config.max_value_bytes, config.cold_key_count) = (150.0, 600, 10);
     config.has_client_trims = false;
-    config.storage.transfer_bytes_per_second = 128 << 10;
+    config.storage.state_sync_bytes_per_second = 128 << 10;
     config
 }
 

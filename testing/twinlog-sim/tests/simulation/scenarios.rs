@@ -138,7 +138,7 @@ fn rack_that_was_down_for_ten_minutes_catches_up_without_an_election() -> TestRe
     let mut config = SimulationConfig { request_rate: 30.0, ..SimulationConfig::new(1, 4, 4) };
     // Every leader stays in the surviving rack, so that any later election is one that catch-up caused.
     config.shard.leader_return_delay = SECOND * 3600;
-    config.storage.transfer_bytes_per_second = 256 << 10;
+    config.storage.state_sync_bytes_per_second = 256 << 10;
     config.storage.scrub_bytes_per_second = 0;
     let mut simulation = start_cluster(config)?;
     for _ in 0..2 {
@@ -169,7 +169,7 @@ fn transfer_that_outlasts_compactions_completes() -> TestResult {
     config.retention.max_bytes = 96 << 10;
     // Each further transfer is at most half as large and above the threshold, unless a trim passes the follower.
     (config.shard.bulk_transfer_threshold_bytes, config.has_client_trims) = (32 << 10, false);
-    config.storage.transfer_bytes_per_second = 16 << 10;
+    config.storage.state_sync_bytes_per_second = 16 << 10;
     config.shard.maintenance_interval = SECOND / 5;
     let mut simulation = start_cluster(config)?;
     let stop = simulation.start_fault(Fault::Kill { node_id: NODE_B });

@@ -1,7 +1,7 @@
 //! Plans the forced recovery of unavailable groups (R12).
 
 mod execution;
-mod takeover;
+mod tail_failover;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,8 +16,10 @@ use twinlog_proto::v1::{
 };
 
 pub use self::execution::execute_recovery;
-use self::takeover::get_tail_state;
-pub use self::takeover::{TakeoverPlan, execute_takeovers, index_leaders, plan_takeovers, wait_for_tail_checks};
+use self::tail_failover::get_tail_state;
+pub use self::tail_failover::{
+    TailFailoverPlan, execute_tail_failovers, index_leaders, plan_tail_failovers, wait_for_tail_checks,
+};
 use crate::{
     ClusterError, NodeReports,
     metadata::check_supported,
@@ -633,7 +635,7 @@ mod tests {
     }
 
     #[test]
-    fn state_of_the_tail_decides_between_a_takeover_an_election_and_a_forced_recovery() {
+    fn state_of_the_tail_decides_between_a_tail_failover_an_election_and_a_forced_recovery() {
         use TailCheckState::{Complete, Incomplete, Pending, Unavailable};
         let metadata = create_metadata(1, 1);
         for state in [Pending, Unavailable, Incomplete, Complete] {
@@ -645,9 +647,10 @@ mod tests {
                 status.peers = vec![PeerStatus { node_id: 1 - node_id, healthy: true, ..PeerStatus::default() }];
                 status.replicas[0].tail_check = Some(check.clone());
             }
-            let holder_node_id = plan_takeovers(&metadata, &reports, 1, |_| true).pop().map(|plan| plan.holder_node_id);
+            let holder_node_id =
+                plan_tail_failovers(&metadata, &reports, 1, |_| true).pop().map(|plan| plan.holder_node_id);
             assert_eq!(holder_node_id, (state == Complete).then_some(7));
-            assert_eq!(plan_takeovers(&metadata, &reports, 1, |_| false), []);
+            assert_eq!(plan_tail_failovers(&metadata, &reports, 1, |_| false), []);
             let tail_problem = plan_group(&metadata, &reports, 1).ok().and_then(|plan| plan.tail_problem);
             assert_eq!(tail_problem, (state == Unavailable).then_some(check.description));
         }

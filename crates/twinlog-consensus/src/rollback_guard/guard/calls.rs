@@ -105,7 +105,7 @@ impl RollbackGuard {
     fn may_write_at(&self, now: MonotonicTime) -> bool {
         let is_entitled = match self.standing {
             Standing::Claiming { .. } | Standing::Claimed => true,
-            Standing::Watching { until: time } | Standing::Superseded { takeover_at: time, .. } => now >= time,
+            Standing::Watching { until: time } | Standing::Superseded { adoption_at: time, .. } => now >= time,
             Standing::Unchecked | Standing::Duplicate => false,
         };
         is_entitled && self.is_observation_current && self.store_loss.is_none()

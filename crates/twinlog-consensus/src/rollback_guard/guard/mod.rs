@@ -83,7 +83,7 @@ enum Standing {
     /// The store has held only this process's values since its claim.
     Claimed,
     /// Another copy of the disk has written the record. It was seen to change `change_count` times.
-    Superseded { verdict: DiskCheckResult, takeover_at: MonotonicTime, change_count: u8 },
+    Superseded { verdict: DiskCheckResult, adoption_at: MonotonicTime, change_count: u8 },
     /// The other copy runs, and has the better claim. Only a restart ends this.
     Duplicate,
 }
@@ -157,7 +157,7 @@ impl RollbackGuard {
             Standing::Unchecked | Standing::Watching { .. } => Standing::Unchecked,
             // The other copy must get the chance to write the new record first.
             Standing::Superseded { verdict, change_count, .. } => {
-                Standing::Superseded { verdict, takeover_at: MonotonicTime(u64::MAX), change_count }
+                Standing::Superseded { verdict, adoption_at: MonotonicTime(u64::MAX), change_count }
             }
             Standing::Duplicate => Standing::Duplicate,
         };

@@ -13,7 +13,7 @@ const WATCH_PERIOD_COUNT: u32 = 2;
 /// Bounds that wait, because a rebooted survivor serves nothing during it.
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(10);
 /// A process takes over another copy's record once that has not changed for this many periods.
-const TAKEOVER_PERIOD_COUNT: u32 = 3;
+const ADOPTION_PERIOD_COUNT: u32 = 3;
 /// One change of another copy's record can be a late write of a process that has ended. Two cannot.
 const LIVE_CHANGE_COUNT: u8 = 2;
 /// A reading that more records have overtaken is not trusted. At 1,000 records per second, it is 16 s old.
@@ -187,9 +187,9 @@ impl RollbackGuard {
                     Some(duration) => Standing::Watching { until: context.now + duration },
                 };
             }
-            (Standing::Superseded { verdict, takeover_at, change_count }, None) => {
-                let takeover_at = takeover_at.min(self.get_takeover_time(context));
-                self.standing = Standing::Superseded { verdict, takeover_at, change_count };
+            (Standing::Superseded { verdict, adoption_at, change_count }, None) => {
+                let adoption_at = adoption_at.min(self.get_adoption_time(context));
+                self.standing = Standing::Superseded { verdict, adoption_at, change_count };
             }
             (Standing::Watching { .. } | Standing::Claiming { .. }, None) => {}
         }
@@ -213,19 +213,19 @@ impl RollbackGuard {
         }
         let verdict = verdict.max(previous_verdict.unwrap_or(verdict));
         self.proposal = None;
-        // A full disk has ended the periodic writes, and a takeover needs one.
+        // A full disk has ended the periodic writes, and a adoption needs one.
         self.next_write_at = self.next_write_at.min(context.now + self.config.period);
         // A displaced disk may hold the only copy of some writes, so it returns by itself once the other copy ends.
         self.standing = if verdict == DiskCheckResult::RolledBack && change_count >= LIVE_CHANGE_COUNT {
             Standing::Duplicate
         } else {
-            let takeover_at = if record.is_stopped { context.now } else { self.get_takeover_time(context) };
-            Standing::Superseded { verdict, takeover_at, change_count: change_count.min(LIVE_CHANGE_COUNT) }
+            let adoption_at = if record.is_stopped { context.now } else { self.get_adoption_time(context) };
+            Standing::Superseded { verdict, adoption_at, change_count: change_count.min(LIVE_CHANGE_COUNT) }
         };
     }
 
-    fn get_takeover_time(&self, context: &RecordContext) -> MonotonicTime {
-        context.now + self.config.period * TAKEOVER_PERIOD_COUNT
+    fn get_adoption_time(&self, context: &RecordContext) -> MonotonicTime {
+        context.now + self.config.period * ADOPTION_PERIOD_COUNT
     }
 
     /// Returns the time within which the writer of `record` would write again if it still ran.

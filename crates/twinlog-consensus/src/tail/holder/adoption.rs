@@ -6,7 +6,7 @@ use crate::{
 };
 
 impl Holder {
-    /// Stores committed entries in a sealed tail. A candidate learns no more from that than from a missing one.
+    /// Stores committed entries in a closed tail. A candidate learns no more from that than from a missing one.
     pub(super) fn handle_prefill(
         &mut self,
         context: &mut HolderContext,
@@ -16,7 +16,7 @@ impl Holder {
         mut entries: Entries,
     ) {
         let Ok(commit) = Entry::check_sequence(previous, &entries) else { return };
-        if self.sealed_tail_ids.get(&key.group_id) >= Some(&key.tail_id) || !context.has_backfill_space() {
+        if self.closed_tail_ids.get(&key.group_id) >= Some(&key.tail_id) || !context.has_backfill_space() {
             return;
         }
         let state = TailState::new(self.disk_verification.max(Verification::Unverified));
@@ -31,7 +31,7 @@ impl Holder {
             return;
         }
         let create_tail =
-            || Tail { prefill_sender: Some(sender), ..Tail::new_sealed(StoredTail::new(previous, state)) };
+            || Tail { prefill_sender: Some(sender), ..Tail::new_closed_reply(StoredTail::new(previous, state)) };
         self.tails.entry(key).or_insert_with(create_tail);
         if is_new {
             self.adopt_earlier_tail(context, key, state, &mut entries.clone());

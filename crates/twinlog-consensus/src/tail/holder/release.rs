@@ -1,7 +1,7 @@
-//! The release of a sealed tail (T7).
+//! The release of a closed tail (T7).
 //!
 //! A candidate that has read the unreleased tail can be elected on that evidence, while a pair commits without the
-//! witness. So only the holder process that has seen every seal accepts the request, and only if no process outside that pair
+//! witness. So only the holder process that has seen every close accepts the request, and only if no process outside that pair
 //! has read the tail.
 
 use super::{Holder, HolderContext, PendingReply, Tail};
@@ -9,7 +9,7 @@ use crate::{
     Entries, LogIndex, ProcessId, TailAcknowledgement, TailKey, TailRelease, TailState, TailWrite, Verification,
 };
 
-/// What remains of the session of a tail that this process has sealed.
+/// What remains of the session of a tail that this process has closed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct EndedSession {
     leader: ProcessId,
@@ -19,7 +19,7 @@ pub(super) struct EndedSession {
     readers: Readers,
 }
 
-/// The processes that have asked for a sealed tail, besides its leader if the holder knows that.
+/// The processes that have asked for a closed tail, besides its leader if the holder knows that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Readers {
     None,
@@ -44,12 +44,12 @@ impl EndedSession {
 }
 
 impl Holder {
-    /// Seals the tail of `key` at the request of `reader`.
-    pub(super) fn seal_for_reader(&mut self, context: &mut HolderContext, key: TailKey, reader: ProcessId) {
+    /// Closes the tail of `key` at the request of `reader`.
+    pub(super) fn close_tail_for_reader(&mut self, context: &mut HolderContext, key: TailKey, reader: ProcessId) {
         if self.may_create_tail(key, self.boot_id) {
             self.missing_tail_readers.insert(key.group_id, (key.tail_id, Readers::None));
         }
-        self.seal_tail(context, key);
+        self.close_tail(context, key);
         if let Some(session) = self.tails.get_mut(&key).and_then(|tail| tail.ended_session.as_mut()) {
             if reader != session.leader {
                 session.readers.add_reader(reader);
@@ -92,7 +92,7 @@ impl Holder {
         if session.leader != sender || !session.readers.include_only(peer) || !is_verified {
             return;
         }
-        let state = TailState { is_released: true, is_sealed: true, ..stored.state };
+        let state = TailState { is_released: true, is_closed: true, ..stored.state };
         stored.state = state;
         let write = TailWrite::Update { key, base: stored.base, commit: stored.commit, state, entries: Entries::new() };
         let last_index = stored.get_last_position().index;

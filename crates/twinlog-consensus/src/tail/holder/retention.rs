@@ -17,7 +17,7 @@ pub enum TailSpace {
     Available,
     /// The rest is reserved for the tails that are already retained. The others get no backfill, and are trimmed.
     Low,
-    /// An append with entries seals a retained tail.
+    /// An append with entries closes a retained tail.
     Exhausted,
 }
 

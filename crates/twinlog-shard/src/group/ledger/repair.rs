@@ -1,7 +1,7 @@
 //! Marks a group after a forced recovery, and logs the marks of its repair (X11).
 
 mod safe_time;
-mod trim_hold;
+mod trim_limit;
 
 use twinlog_consensus::LogIndex;
 use twinlog_proto::v1::{self as api, RecoveryMark};

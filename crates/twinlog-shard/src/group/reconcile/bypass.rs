@@ -89,7 +89,7 @@ impl Group {
             let may_start = is_useful
                 && status.group_state == GroupState::Paired
                 && self.replica.get_commit_mode() == Some(CommitMode::Paired)
-                && !status.is_transferring_leadership;
+                && !status.is_handing_over_leadership;
             if self.start_bypass_epoch(context, peer, may_start, |replica, step| replica.bypass_peer(step).is_ok()) {
                 context.counters.bypasses_started += 1;
             }

@@ -73,7 +73,7 @@ impl Group {
         let now = context.now.monotonic;
         if status.leader.is_some_and(|leader| !context.peers.is_suspected(leader)) {
             self.reconcile.campaign_at = None;
-            self.reconcile.transfer_timers.end_transfer();
+            self.reconcile.handover_timers.end_handover();
             return true;
         }
         if context.lifecycle != Lifecycle::Running {

@@ -94,7 +94,7 @@ impl Group {
         }
     }
 
-    /// Requests the fence or the leadership transfer that `capacity` calls for, and returns the error of a rejection.
+    /// Requests the fence or the handover that `capacity` calls for, and returns the error of a rejection.
     pub fn request_capacity(&mut self, context: &mut ShardContext, capacity: Capacity) -> Result<(), api::Error> {
         let node_id = context.get_node_id();
         if let Capacity::LeaderDiskFull { accepts_single_copy: true, .. } = capacity {
@@ -158,10 +158,10 @@ impl Group {
 
     fn has_successor_with_space(&self, context: &ShardContext, expects_append: bool) -> bool {
         let Some((peer, placement)) = self.get_paired_peer().zip(context.get_placement(self.id)) else { return false };
-        // A transfer starts only once the register names both replicas.
-        let can_start_transfer = self.replica.get_status().group_state == GroupState::Paired
+        // A handover starts only once the register names both replicas.
+        let can_start_handover = self.replica.get_status().group_state == GroupState::Paired
             || context.witness.get_registers().is_store_answering(context.now.monotonic, context.config.link_timeout);
-        can_start_transfer
+        can_start_handover
             && !context.peers.is_disk_full(peer)
             && matches!(self.choose_leader(context, placement, peer, expects_append),
                 LeaderChoice::Peer(reason) if self.can_peer_take_over(context, placement, peer, reason))

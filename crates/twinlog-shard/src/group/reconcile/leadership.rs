@@ -14,19 +14,19 @@ use crate::damage::Evidence;
 use crate::group::Group;
 use crate::lifecycle::Lifecycle;
 use crate::policy::leadership::{
-    LeaderChoice, LeaderRank, PlacementRole, Successor, TransferReason, choose_leader, is_transfer_due,
+    HandoverReason, LeaderChoice, LeaderRank, PlacementRole, Successor, choose_leader, is_handover_due,
 };
 
-/// The timeout of a transfer doubles after each cancelled one, up to this many times.
+/// The timeout of a handover doubles after each cancelled one, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
-/// Slow flushes of either node prolong a transfer up to this duration. One that is cancelled during the successor's
+/// Slow flushes of either node prolong a handover up to this duration. One that is cancelled during the successor's
 /// election fails again and again, because stepping down resets the doublings.
-const MAX_SLOW_TRANSFER_DURATION: Duration = Duration::from_secs(24);
+const MAX_SLOW_HANDOVER_DURATION: Duration = Duration::from_secs(24);
 
-/// The timers of one group's leadership transfers.
+/// The timers of one group's handovers.
 #[derive(Default)]
-pub(super) struct TransferTimers {
-    /// The end of the current transfer. It is kept until the successor is known.
+pub(super) struct HandoverTimers {
+    /// The end of the current handover. It is kept until the successor is known.
     deadline: Option<MonotonicTime>,
     /// The time up to which slow flushes postpone `deadline`.
     max_deadline: MonotonicTime,
@@ -36,12 +36,12 @@ pub(super) struct TransferTimers {
     timeout_doublings: u32,
 }
 
-impl TransferTimers {
+impl HandoverTimers {
     pub fn is_running(&self) -> bool {
         self.deadline.is_some()
     }
 
-    pub fn end_transfer(&mut self) {
+    pub fn end_handover(&mut self) {
         self.deadline = None;
     }
 
@@ -49,19 +49,19 @@ impl TransferTimers {
         self.timeout_doublings = 0;
     }
 
-    /// Prolongs the current transfer no further, because its messages may be lost.
+    /// Prolongs the current handover no further, because its messages may be lost.
     pub fn handle_link_change(&mut self) {
         self.max_deadline = MonotonicTime::default();
     }
 
-    fn start_transfer(&mut self, now: MonotonicTime, config: &ShardConfig) {
+    fn start_handover(&mut self, now: MonotonicTime, config: &ShardConfig) {
         self.deadline = Some(now + config.campaign_timeout * (1 << self.timeout_doublings));
-        self.max_deadline = now + MAX_SLOW_TRANSFER_DURATION;
+        self.max_deadline = now + MAX_SLOW_HANDOVER_DURATION;
         self.is_election_requested = false;
         self.next_start_at = now + config.leader_return_delay;
     }
 
-    /// Returns whether the current transfer must be cancelled.
+    /// Returns whether the current handover must be cancelled.
     fn poll_timeout(
         &mut self,
         now: MonotonicTime,
@@ -88,16 +88,16 @@ impl Group {
         status: &Status,
         placement: GroupPlacement,
     ) -> bool {
-        let (now, config, timers) = (context.now.monotonic, &context.config, &mut self.reconcile.transfer_timers);
+        let (now, config, timers) = (context.now.monotonic, &context.config, &mut self.reconcile.handover_timers);
         let Some(peer) = self.replica.get_peer() else { return true };
-        if status.is_transferring_leadership {
+        if status.is_handing_over_leadership {
             let has_slow_flush = context.failure_monitor.has_slow_flush(now, config, &context.peers, peer);
-            if timers.poll_timeout(now, config, self.replica.has_requested_transfer(), has_slow_flush) {
-                self.step_replica(context, |replica, step_context| replica.cancel_leadership_transfer(step_context));
+            if timers.poll_timeout(now, config, self.replica.has_requested_handover(), has_slow_flush) {
+                self.step_replica(context, |replica, step_context| replica.cancel_handover(step_context));
             }
             return false;
         }
-        timers.end_transfer();
+        timers.end_handover();
         let is_interval_over = now >= timers.next_start_at;
         let leading_since = *self.reconcile.leading_since.get_or_insert(now);
         // A leaving node leads for long enough to get the retry of the append that its full peer has rejected.
@@ -110,20 +110,20 @@ impl Group {
             return true;
         };
         if status.group_state != GroupState::Paired
-            || !(is_interval_over || reason == TransferReason::Shutdown)
+            || !(is_interval_over || reason == HandoverReason::Shutdown)
             || !self.can_peer_take_over(context, placement, peer, reason)
         {
             return false;
         }
-        // The limits on moves already bound the transfers that start one.
+        // The limits on moves already bound the handovers that start one.
         let is_leaving = placement.leaving_node_id == Some(context.get_node_id().0);
-        if !reason.is_urgent() && !is_leaving && !context.scheduler.request_leadership_transfer(self.id) {
+        if !reason.is_urgent() && !is_leaving && !context.scheduler.request_handover(self.id) {
             return true;
         }
-        if self.step_replica(context, |replica, step_context| replica.transfer_leadership(step_context)).is_ok() {
+        if self.step_replica(context, |replica, step_context| replica.hand_over_leadership(step_context)).is_ok() {
             context.counters.leadership_transfers += 1;
-            context.scheduler.record_leadership_transfer();
-            self.reconcile.transfer_timers.start_transfer(now, &context.config);
+            context.scheduler.record_handover();
+            self.reconcile.handover_timers.start_handover(now, &context.config);
         }
         false
     }
@@ -159,7 +159,7 @@ impl Group {
         context: &ShardContext,
         placement: GroupPlacement,
         peer: ReplicaId,
-        reason: TransferReason,
+        reason: HandoverReason,
     ) -> bool {
         let status = context.peers.get_status(context.now.monotonic, peer.node_id);
         let Some(status) = status.filter(|_| context.peers.is_healthy(peer)) else { return false };
@@ -170,7 +170,7 @@ impl Group {
             healthy_duration: status.healthy_duration,
             has_fragmented_key_index: report.extension.has_fragmented_key_index,
         };
-        is_transfer_due(&context.config, reason, successor)
+        is_handover_due(&context.config, reason, successor)
     }
 
     fn get_peer_rank(&self, context: &ShardContext, placement: GroupPlacement, peer: ReplicaId) -> LeaderRank {

@@ -18,7 +18,7 @@ use twinlog_consensus::{CommitMode, GroupState, LogIndex, MonotonicTime, NodeId,
 use twinlog_proto::v1::{GroupPlacement, NodeState};
 
 use self::bypass::BypassTimers;
-use self::leadership::TransferTimers;
+use self::leadership::HandoverTimers;
 use self::pairing::{MoveTimers, find_second_node};
 use self::rejoin_check::RejoinCheck;
 use super::Group;
@@ -46,7 +46,7 @@ pub(crate) struct ReconcileState {
     next_retry_at: MonotonicTime,
     /// The time from which a replica without a leader campaigns although its peer is healthy.
     campaign_at: Option<MonotonicTime>,
-    transfer_timers: TransferTimers,
+    handover_timers: HandoverTimers,
     rejoin_check: Option<RejoinCheck>,
     /// The time from which this follower has been in a paired epoch that the register may lack.
     unrecorded_rejoin_since: Option<MonotonicTime>,
@@ -60,17 +60,17 @@ impl ReconcileState {
     pub fn handle_step_down(&mut self, campaign_at: MonotonicTime) {
         self.campaign_at = Some(campaign_at);
         (self.single_copy_since, self.leading_since) = (None, None);
-        self.transfer_timers.handle_step_down();
+        self.handover_timers.handle_step_down();
     }
 
-    /// Prolongs the current transfer no further, and repeats the check before a rejoin, because messages may be lost.
+    /// Prolongs the current handover no further, and repeats the check before a rejoin, because messages may be lost.
     pub fn handle_link_change(&mut self) {
-        self.transfer_timers.handle_link_change();
+        self.handover_timers.handle_link_change();
         self.rejoin_check.iter_mut().for_each(|check| check.is_link_new = true);
     }
 
-    pub fn is_transferring_leadership(&self) -> bool {
-        self.transfer_timers.is_running()
+    pub fn is_handing_over_leadership(&self) -> bool {
+        self.handover_timers.is_running()
     }
 }
 

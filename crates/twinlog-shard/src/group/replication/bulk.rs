@@ -1,4 +1,4 @@
-//! Starts transfers of segments to followers that are far behind, and installs received ones (R14).
+//! Starts state syncs of segments to followers that are far behind, and installs received ones (R14).
 //!
 //! Storage moves, paces and verifies the data.
 
@@ -32,67 +32,67 @@ impl SnapshotContext {
     }
 }
 
-/// What a follower lacked at the start of a transfer.
-pub(crate) struct Transfer {
+/// What a follower lacked at the start of a state sync.
+pub(crate) struct StateSync {
     pub follower: ReplicaId,
     next_index: LogIndex,
     bytes: u64,
     /// If set, the pause after a failure ends once the follower has space.
     was_follower_full: bool,
-    /// Set if this transfer has failed: when the next may start.
+    /// Set if this state sync has failed: when the next may start.
     pub retry_at: MonotonicTime,
     /// The pause after the last of the consecutive failures.
     pub retry_delay: Duration,
-    /// Set while entries replace this transfer.
+    /// Set while entries replace this state sync.
     pub(super) step: Option<Step>,
 }
 
-impl Transfer {
+impl StateSync {
     fn is_much_larger_than(&self, backlog_bytes: u64) -> bool {
         backlog_bytes < self.bytes / 4 * 3
     }
 }
 
 impl Streams {
-    /// Records that `follower` gets entries. Those reduce its backlog, which must not make a further transfer look small.
-    pub(super) fn end_transfer_series(&mut self, follower: ReplicaId) {
-        if let Some(transfer) = self.find_last_transfer(follower) {
-            transfer.bytes = 0;
+    /// Records that `follower` gets entries. Those reduce its backlog, which must not make a further state sync look small.
+    pub(super) fn end_state_sync_series(&mut self, follower: ReplicaId) {
+        if let Some(state_sync) = self.find_last_state_sync(follower) {
+            state_sync.bytes = 0;
         }
     }
 
-    pub fn find_last_transfer(&mut self, follower: ReplicaId) -> Option<&mut Transfer> {
-        self.last_transfers.iter_mut().find(|transfer| transfer.follower == follower)
+    pub fn find_last_state_sync(&mut self, follower: ReplicaId) -> Option<&mut StateSync> {
+        self.last_state_syncs.iter_mut().find(|state_sync| state_sync.follower == follower)
     }
 }
 
 impl Group {
-    /// Returns whether the pause after a failed transfer to `follower` has ended. A compaction of the backlog ends it,
+    /// Returns whether the pause after a failed state sync to `follower` has ended. A compaction of the backlog ends it,
     /// because under load the snapshot may fit on the follower only directly afterwards.
-    pub(super) fn is_transfer_due(&self, context: &ShardContext, follower: ReplicaId) -> bool {
+    pub(super) fn is_state_sync_due(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         let get_backlog_bytes =
             |next_index: LogIndex| context.get_log(self.id).get_bytes_after(next_index.get_previous());
-        !self.streams.last_transfers.iter().any(|transfer| {
-            transfer.follower == follower
-                && context.now.monotonic < transfer.retry_at
-                && (!transfer.was_follower_full || context.peers.is_disk_full(follower))
-                && !transfer.is_much_larger_than(get_backlog_bytes(transfer.next_index))
+        !self.streams.last_state_syncs.iter().any(|state_sync| {
+            state_sync.follower == follower
+                && context.now.monotonic < state_sync.retry_at
+                && (!state_sync.was_follower_full || context.peers.is_disk_full(follower))
+                && !state_sync.is_much_larger_than(get_backlog_bytes(state_sync.next_index))
         })
     }
 
-    /// Returns whether the log is compacted in the pause after a failed transfer to another replica than `receiver`.
-    /// Each transfer and each backfill of a tail stops that, and would keep the snapshot too large for that replica.
+    /// Returns whether the log is compacted in the pause after a failed state sync to another replica than `receiver`.
+    /// Each state sync and each backfill of a tail stops that, and would keep the snapshot too large for that replica.
     pub(in crate::group) fn is_compacting_for_other_follower(
         &self,
         context: &ShardContext,
         receiver: ReplicaId,
     ) -> bool {
-        let is_paused = |other: &Transfer| other.follower != receiver && context.now.monotonic < other.retry_at;
-        self.streams.last_transfers.iter().any(is_paused) && context.storage.is_compaction_due(self.id)
+        let is_paused = |other: &StateSync| other.follower != receiver && context.now.monotonic < other.retry_at;
+        self.streams.last_state_syncs.iter().any(is_paused) && context.storage.is_compaction_due(self.id)
     }
 
     /// Returns whether the entries from `next_index` are trimmed, are cheaper to send as segments, or may not fit.
-    pub(super) fn needs_transfer(&self, context: &ShardContext, follower: ReplicaId, next_index: LogIndex) -> bool {
+    pub(super) fn needs_state_sync(&self, context: &ShardContext, follower: ReplicaId, next_index: LogIndex) -> bool {
         let log = context.get_log(self.id);
         if context.peers.is_disk_full(follower)
             && self
@@ -102,18 +102,19 @@ impl Group {
         {
             return next_index <= log.get_checkpoint_index();
         }
-        // The log grows during every transfer, whereas catch-up by entries always converges. So a further
-        // transfer must be at most half as large as the last one.
-        let is_completed = |transfer: &&Transfer| transfer.follower == follower && transfer.next_index < next_index;
-        let last_transfer = self.streams.last_transfers.iter().find(is_completed);
-        let max_bytes = last_transfer.map_or(u64::MAX, |transfer| transfer.bytes / 2);
+        // The log grows during every state sync, whereas catch-up by entries always converges. So a further
+        // state sync must be at most half as large as the last one.
+        let is_completed =
+            |state_sync: &&StateSync| state_sync.follower == follower && state_sync.next_index < next_index;
+        let last_state_sync = self.streams.last_state_syncs.iter().find(is_completed);
+        let max_bytes = last_state_sync.map_or(u64::MAX, |state_sync| state_sync.bytes / 2);
         let unapplied_bytes = log.get_bytes_after(log.get_applied_index());
         let backlog_bytes = log.get_bytes_after(next_index.get_previous()).saturating_sub(unapplied_bytes);
-        // A transfer also repeats what the follower has only in its memtable, which is about as large as this one.
+        // A state sync also repeats what the follower has only in its memtable, which is about as large as this one.
         let is_mostly_backlog = 2 * backlog_bytes >= log.get_bytes_after(log.get_checkpoint_index());
-        // A group runs one transfer at a time, and the peer must not wait for the whole copy of a learner.
+        // A group runs one state sync at a time, and the peer must not wait for the whole copy of a learner.
         let is_blocked_by_learner = self.replica.get_learner().is_some_and(|learner| {
-            learner != follower && self.streams.get_phase(learner).is_some_and(Phase::has_transfer)
+            learner != follower && self.streams.get_phase(learner).is_some_and(Phase::has_state_sync)
         });
         let is_cheaper =
             is_mostly_backlog && (context.config.bulk_transfer_threshold_bytes..=max_bytes).contains(&backlog_bytes);
@@ -124,19 +125,19 @@ impl Group {
                 && !context.storage.may_have_lost_entries(self.id, follower.node_id))
     }
 
-    pub(super) fn queue_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
-        self.streams.set_phase(follower, Phase::AwaitingTransfer);
+    pub(super) fn queue_state_sync(&mut self, context: &mut ShardContext, follower: ReplicaId) {
+        self.streams.set_phase(follower, Phase::AwaitingStateSync);
         let priority = self.get_catch_up_priority(context, follower);
-        context.catch_up.enqueue_transfer(context.get_route(follower.node_id), self.id, follower, priority);
+        context.catch_up.enqueue_state_sync(context.get_route(follower.node_id), self.id, follower, priority);
     }
 
-    pub fn start_transfer(&mut self, context: &mut ShardContext, follower: ReplicaId) {
-        if self.streams.get_phase(follower) != Some(Phase::AwaitingTransfer) {
+    pub fn start_state_sync(&mut self, context: &mut ShardContext, follower: ReplicaId) {
+        if self.streams.get_phase(follower) != Some(Phase::AwaitingStateSync) {
             return;
         }
         let Some(next_index) = self.get_next_index(follower) else { return };
-        // Entries that were appended while the stream was queued can put the transfer above its size limit.
-        if !self.needs_transfer(context, follower, next_index) {
+        // Entries that were appended while the stream was queued can put the state sync above its size limit.
+        if !self.needs_state_sync(context, follower, next_index) {
             self.streams.set_phase(follower, Phase::Behind);
             self.mark_ready(context);
             return;
@@ -159,16 +160,16 @@ impl Group {
         }
         let snapshot_context =
             SnapshotContext { sender: context.process_id.replica_id, is_held: self.must_hold(context, follower) };
-        match context.storage.start_transfer(self.id, follower.node_id, snapshot_context.encode()) {
+        match context.storage.start_state_sync(self.id, follower.node_id, snapshot_context.encode()) {
             Ok(()) => {
                 context.counters.bulk_transfers += 1;
                 let bytes = context.get_log(self.id).get_bytes_after(next_index.get_previous());
-                context.catch_up.record_transfer_start(self.id, bytes);
+                context.catch_up.record_state_sync_start(self.id, bytes);
                 // The follower may need the trim in this offer before it has space for the next.
-                let last = self.streams.find_last_transfer(follower).filter(|last| !last.is_much_larger_than(bytes));
+                let last = self.streams.find_last_state_sync(follower).filter(|last| !last.is_much_larger_than(bytes));
                 let retry_delay = last.map_or(Duration::ZERO, |last| last.retry_delay);
-                self.streams.last_transfers.retain(|transfer| transfer.follower.node_id != follower.node_id);
-                self.streams.last_transfers.push(Transfer {
+                self.streams.last_state_syncs.retain(|state_sync| state_sync.follower.node_id != follower.node_id);
+                self.streams.last_state_syncs.push(StateSync {
                     follower,
                     next_index,
                     bytes,
@@ -177,7 +178,7 @@ impl Group {
                     retry_delay,
                     step: None,
                 });
-                self.streams.set_phase(follower, Phase::Transferring);
+                self.streams.set_phase(follower, Phase::Syncing);
             }
             Err(error) => self.restart_after_failure(context, follower, &error),
         }

@@ -23,7 +23,7 @@ impl Group {
     pub fn credit_catch_up(&self, context: &mut ShardContext, appended_bytes: usize) {
         for stream in &self.streams.streams {
             let needs_entries = matches!(stream.phase, Phase::Queued | Phase::Reading(_));
-            if needs_entries || matches!(stream.phase, Phase::AwaitingTransfer | Phase::Transferring) {
+            if needs_entries || matches!(stream.phase, Phase::AwaitingStateSync | Phase::Syncing) {
                 context.catch_up.refund_bytes(
                     context.now.monotonic,
                     stream.follower.node_id,
@@ -122,11 +122,11 @@ impl Group {
             return None;
         }
         match self.advance_step(context, follower, progress.next_index) {
-            StepState::Inactive if self.needs_transfer(context, follower, progress.next_index) => {
-                self.queue_transfer(context, follower);
+            StepState::Inactive if self.needs_state_sync(context, follower, progress.next_index) => {
+                self.queue_state_sync(context, follower);
                 return None;
             }
-            StepState::Inactive => self.streams.end_transfer_series(follower),
+            StepState::Inactive => self.streams.end_state_sync_series(follower),
             // The follower may be full, and must be able to report in time that its free space is nearly used.
             StepState::Sending if self.find_repair_offset().is_some() => {
                 let in_flight_bytes =

@@ -40,8 +40,8 @@ impl Group {
             return;
         }
         self.streams.set_phase(follower, Phase::Behind);
-        if self.needs_transfer(context, follower, progress.next_index) && self.is_transfer_due(context, follower) {
-            self.queue_transfer(context, follower);
+        if self.needs_state_sync(context, follower, progress.next_index) && self.is_state_sync_due(context, follower) {
+            self.queue_state_sync(context, follower);
         }
         if progress.is_commit_index_due && progress.next_index >= context.get_log(self.id).get_first_sendable_index() {
             self.send_append(context, follower, Entries::new());

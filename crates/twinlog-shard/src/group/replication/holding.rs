@@ -155,11 +155,14 @@ impl Group {
             };
         }
         // The answer to an earlier offer would name a snapshot that the current one replaces.
-        if self.streams.get_phase(follower) == Some(Phase::Transferring)
-            && context.storage.find_outgoing_transfer(self.id).is_some_and(|transfer| transfer.last_index == last_index)
+        if self.streams.get_phase(follower) == Some(Phase::Syncing)
+            && context
+                .storage
+                .find_outgoing_state_sync(self.id)
+                .is_some_and(|state_sync| state_sync.last_index == last_index)
         {
             self.streams.set_phase(follower, Phase::SnapshotHeld(last_index));
-            context.catch_up.record_transfer_end(self.id);
+            context.catch_up.record_state_sync_end(self.id);
             context.credit_order.record_progress(context.now.monotonic);
         }
     }
@@ -167,7 +170,7 @@ impl Group {
     /// Resumes the streams after a barrier, unless the group has exposed a further credit.
     pub fn handle_release(&mut self, context: &mut ShardContext) {
         for Stream { follower, phase, .. } in self.streams.streams.clone() {
-            if context.peers.is_disk_full(follower) || self.streams.has_failed_transfer(follower) {
+            if context.peers.is_disk_full(follower) || self.streams.has_failed_state_sync(follower) {
                 self.streams.unordered_follower = Some(follower);
             }
             if !self.must_hold(context, follower) {
@@ -201,7 +204,7 @@ impl Group {
     fn can_copy_to(&self, context: &ShardContext, peer: ReplicaId) -> bool {
         context.peers.get_status(context.now.monotonic, peer.node_id).is_some_and(|node| node.is_connected)
             && !matches!(self.streams.get_phase(peer), Some(Phase::Held | Phase::SnapshotHeld(_)))
-            && !self.streams.has_failed_transfer(peer)
+            && !self.streams.has_failed_state_sync(peer)
             && !context.peers.is_disk_full(peer)
             // Without the witness, this leader may commit nothing until it has paired.
             && !self.awaits_inherited_debits(context, peer)
@@ -217,11 +220,11 @@ impl Group {
             crossed_index =
                 crossed_index.max(if let Phase::SnapshotHeld(index) = stream.phase { index } else { sent_index });
         }
-        if let Some(transfer) = context.storage.find_outgoing_transfer(self.id) {
-            // The progress of a transfer defers the timeout of the barrier.
-            crossed_index = crossed_index.max(transfer.received_index.min(exposure.debit_index.get_previous()));
+        if let Some(state_sync) = context.storage.find_outgoing_state_sync(self.id) {
+            // The progress of a state sync defers the timeout of the barrier.
+            crossed_index = crossed_index.max(state_sync.received_index.min(exposure.debit_index.get_previous()));
             if self.streams.streams.iter().any(|stream| matches!(stream.phase, Phase::SnapshotHeld(_))) {
-                context.storage.prolong_transfer(self.id);
+                context.storage.prolong_state_sync(self.id);
             }
         }
         let missing_entry_count = exposure.debit_index.0.saturating_sub(crossed_index.0);

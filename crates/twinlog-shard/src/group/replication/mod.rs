@@ -45,21 +45,21 @@ pub(crate) enum Phase {
     Queued,
     /// The next entries are being read from disk.
     Reading(ReadId),
-    /// The stream waits for the grant of a bulk transfer.
-    AwaitingTransfer,
-    Transferring,
+    /// The stream waits for the grant of a state sync.
+    AwaitingStateSync,
+    Syncing,
     /// The follower holds the entries that it was sent, and gets no more until the barrier (X23).
     Held,
-    /// Like `Held`, for a transfer whose snapshot is staged up to this index.
+    /// Like `Held`, for a state sync whose snapshot is staged up to this index.
     SnapshotHeld(LogIndex),
     /// The follower was sent the whole log when it ended at this index.
     Live(LogIndex),
 }
 
 impl Phase {
-    /// Returns whether storage runs the group's transfer for this stream.
-    pub fn has_transfer(self) -> bool {
-        matches!(self, Self::Transferring | Self::SnapshotHeld(_))
+    /// Returns whether storage runs the group's state sync for this stream.
+    pub fn has_state_sync(self) -> bool {
+        matches!(self, Self::Syncing | Self::SnapshotHeld(_))
     }
 }
 
@@ -78,12 +78,12 @@ pub(crate) struct Streams {
     pub streams: SmallVec<[Stream; 1]>,
     /// Set while a commit notice is scheduled: the last index of the log when that happened.
     commit_notice_index: Option<LogIndex>,
-    /// After a failed read or transfer, catch-up resumes at this time.
+    /// After a failed read or state sync, catch-up resumes at this time.
     retry_at: MonotonicTime,
     /// The end of the time in which the follower of the last stopped stream is expected to synchronize again.
     resynchronization_deadline: MonotonicTime,
-    /// The last transfer to each follower that has not been live since.
-    last_transfers: Vec<bulk::Transfer>,
+    /// The last state sync to each follower that has not been live since.
+    last_state_syncs: Vec<bulk::StateSync>,
     /// A follower that had no space for its backlog at the last barrier, and has not been live since. It holds nothing, because
     /// it can free space only by applying entries, and credits stay exposed while its rack is full.
     unordered_follower: Option<ReplicaId>,
@@ -98,8 +98,10 @@ impl Streams {
         self.streams.iter().find(|stream| stream.follower == follower).map(|stream| stream.phase)
     }
 
-    pub fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
-        self.last_transfers.iter().any(|transfer| transfer.follower == follower && !transfer.retry_delay.is_zero())
+    pub fn has_failed_state_sync(&self, follower: ReplicaId) -> bool {
+        self.last_state_syncs
+            .iter()
+            .any(|state_sync| state_sync.follower == follower && !state_sync.retry_delay.is_zero())
     }
 
     /// Returns whether a stream has just stopped, as it does after each snapshot.
@@ -130,7 +132,7 @@ impl Group {
 
     /// Ends all streams, because the replica no longer leads.
     pub fn stop_streams(&mut self, context: &mut ShardContext) {
-        (self.streams.last_transfers, self.streams.unordered_follower) = (Vec::new(), None);
+        (self.streams.last_state_syncs, self.streams.unordered_follower) = (Vec::new(), None);
         context.credit_order.exposures.remove_group(self.id);
         for stream in mem::take(&mut self.streams.streams) {
             self.release_stream(context, stream);
@@ -213,9 +215,9 @@ impl Group {
     }
 
     fn release_stream(&self, context: &mut ShardContext, stream: Stream) {
-        if stream.phase.has_transfer() {
-            context.storage.cancel_transfer(self.id);
-            context.catch_up.record_transfer_end(self.id);
+        if stream.phase.has_state_sync() {
+            context.storage.cancel_state_sync(self.id);
+            context.catch_up.record_state_sync_end(self.id);
         }
         context.credit_order.exposures.record_lost_stream(self.id);
     }
@@ -256,11 +258,11 @@ impl Group {
                 self.request_reconcile_at_tick(context)
             }
             Phase::Behind | Phase::Queued if is_paired() => self.send_without_pacing(context, follower),
-            Phase::Behind if is_step_due || self.is_transfer_due(context, follower) => {
+            Phase::Behind if is_step_due || self.is_state_sync_due(context, follower) => {
                 self.queue_catch_up(context, follower)
             }
             Phase::Behind => self.request_reconcile_at_tick(context),
-            Phase::Queued | Phase::Reading(_) | Phase::AwaitingTransfer | Phase::Transferring => {}
+            Phase::Queued | Phase::Reading(_) | Phase::AwaitingStateSync | Phase::Syncing => {}
             Phase::Held | Phase::SnapshotHeld(_) => {}
         }
     }
@@ -305,7 +307,7 @@ impl Group {
             self.streams.find_stream(follower).filter(|stream| !matches!(stream.phase, Phase::Live(_)))
         {
             stream.phase = Phase::Live(last_index);
-            self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
+            self.streams.last_state_syncs.retain(|state_sync| state_sync.follower != follower);
             self.streams.unordered_follower.take_if(|unordered| *unordered == follower);
             // The records that a repair cursor has held can fill the disk, also after its deletion.
             if self.replica.get_learner().is_none() && context.get_log(self.id).get_state().has_ledger() {

@@ -22,7 +22,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Step {
     /// The last index that the peer had before.
     base_index: LogIndex,
-    /// What the peer lacked before the first step since the transfer.
+    /// What the peer lacked before the first step since the state sync.
     first_backlog_bytes: u64,
     /// The last index of that backlog.
     first_backlog_end: LogIndex,
@@ -58,7 +58,7 @@ impl Group {
         follower: ReplicaId,
         next_index: LogIndex,
     ) -> StepState {
-        if !self.has_failed_transfer(follower) {
+        if !self.has_failed_state_sync(follower) {
             return StepState::Inactive;
         }
         let (log, now, sent_index) = (context.get_log(self.id), context.now.monotonic, next_index.get_previous());
@@ -69,30 +69,30 @@ impl Group {
         let is_trim_due =
             |offset| self.find_due_deletion(context).is_some_and(|deletion| deletion.before_offset >= offset);
         let can_continue = is_trimmed || cursor_offset.is_some_and(is_trim_due);
-        let Some(transfer) = self.streams.find_last_transfer(follower) else { return StepState::Inactive };
+        let Some(state_sync) = self.streams.find_last_state_sync(follower) else { return StepState::Inactive };
         let backlog_bytes = log.get_bytes_after(sent_index);
-        let has_ended = transfer.step.is_some_and(|step| {
+        let has_ended = state_sync.step.is_some_and(|step| {
             step.deadline.is_some_and(|deadline| now >= deadline && !can_continue)
                 || (is_trimmed && backlog_bytes < step.first_backlog_bytes / 4 * 3)
                 // A load of one step for each commit of the cursor keeps the backlog from shrinking.
                 || (can_continue && sent_index >= step.first_backlog_end)
         });
         if has_ended || next_index < log.get_first_sendable_index() {
-            if transfer.step.is_some() {
-                // The next transfer may fit, and its offer tells the peer of the trims.
-                self.streams.last_transfers.retain(|transfer| transfer.follower != follower);
+            if state_sync.step.is_some() {
+                // The next state sync may fit, and its offer tells the peer of the trims.
+                self.streams.last_state_syncs.retain(|state_sync| state_sync.follower != follower);
             }
             return StepState::Inactive;
         }
-        if can_continue && transfer.step.is_none_or(|step| step.base_index < sent_index) {
+        if can_continue && state_sync.step.is_none_or(|step| step.base_index < sent_index) {
             let (first_backlog_bytes, first_backlog_end) =
-                transfer.step.map_or((backlog_bytes, log.get_last_index()), |step| {
+                state_sync.step.map_or((backlog_bytes, log.get_last_index()), |step| {
                     (step.first_backlog_bytes, step.first_backlog_end)
                 });
-            transfer.step =
+            state_sync.step =
                 Some(Step { base_index: sent_index, first_backlog_bytes, first_backlog_end, deadline: None });
         }
-        let Some(step) = &mut transfer.step else { return StepState::Inactive };
+        let Some(step) = &mut state_sync.step else { return StepState::Inactive };
         let sent_bytes = log.get_bytes_after(step.base_index).saturating_sub(backlog_bytes);
         let has_space =
             log.get_state().get_cursors().find_repair_offset().is_none() || can_borrow_space(context, follower);
@@ -111,7 +111,7 @@ impl Group {
         next_index: LogIndex,
     ) {
         let replicated_index = self.replica.get_replicated_index();
-        if (self.has_failed_transfer(follower) || self.limits_repair_cursors_from_memory(context, follower))
+        if (self.has_failed_state_sync(follower) || self.limits_repair_cursors_from_memory(context, follower))
             && self.replica.get_two_copy_index() < replicated_index
             && replicated_index.get_next() >= next_index
             && self.find_waiting_cursor(context).is_some()
@@ -122,20 +122,20 @@ impl Group {
         }
     }
 
-    /// Returns whether `follower` is the peer of a solo leader, and its last transfer has failed.
-    fn has_failed_transfer(&self, follower: ReplicaId) -> bool {
-        self.streams.has_failed_transfer(follower)
+    /// Returns whether `follower` is the peer of a solo leader, and its last state sync has failed.
+    fn has_failed_state_sync(&self, follower: ReplicaId) -> bool {
+        self.streams.has_failed_state_sync(follower)
             && self.replica.get_peer() == Some(follower)
             && matches!(self.replica.get_commit_mode(), Some(CommitMode::Fencing | CommitMode::Solo))
     }
 
-    /// Returns whether the repair cursors wait for a record that the full peer `follower` lacks, although no transfer has
+    /// Returns whether the repair cursors wait for a record that the full peer `follower` lacks, although no state sync has
     /// failed. None is offered for a backlog in the memtable, so one round of entries is then a step.
     fn limits_repair_cursors_from_memory(&self, context: &ShardContext, follower: ReplicaId) -> bool {
         self.find_repair_offset().is_some()
             && self.replica.get_peer() == Some(follower)
             && self.replica.get_commit_mode() == Some(CommitMode::Solo)
-            && !self.streams.has_failed_transfer(follower)
+            && !self.streams.has_failed_state_sync(follower)
             && self.get_two_copy_offset(context) < context.get_log(self.id).get_state().get_next_offset()
             && self.is_limiting_repair_cursors(context)
     }

@@ -94,7 +94,7 @@ impl Group {
         let has_failed = |peer| {
             context.peers.is_suspected(peer)
                 || context.peers.is_disk_full(peer)
-                || self.streams.has_failed_transfer(peer)
+                || self.streams.has_failed_state_sync(peer)
                 || (self.replica.get_follower_progress(peer).is_none()
                     && !self.streams.is_resynchronizing(context.now.monotonic))
         };

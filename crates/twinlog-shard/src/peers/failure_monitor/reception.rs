@@ -8,7 +8,7 @@ use twinlog_witness_scheduler::ProbeSequence;
 
 use super::{FailureMonitor, MonitorIo};
 use crate::peers::{Peer, PeerTable};
-use crate::witness::{RegisterHold, WitnessDriver};
+use crate::witness::{RegisterPause, WitnessDriver};
 
 /// The probe that follows the start of the other rack's silence.
 #[derive(Clone, Copy)]
@@ -43,9 +43,11 @@ impl FailureMonitor {
     }
 
     /// Returns what the register calls wait for, if anything.
-    pub fn get_register_hold(&self, peers: &PeerTable, witness: &WitnessDriver) -> Option<RegisterHold> {
+    pub fn get_register_pause(&self, peers: &PeerTable, witness: &WitnessDriver) -> Option<RegisterPause> {
         let awaits_claim = self.are_register_calls_held(peers);
-        self.get_awaited_probe(witness).map(RegisterHold::Probe).or(awaits_claim.then_some(RegisterHold::TakeoverClaim))
+        self.get_awaited_probe(witness)
+            .map(RegisterPause::Probe)
+            .or(awaits_claim.then_some(RegisterPause::TakeoverClaim))
     }
 
     /// Returns the probe for which register calls wait. A later reading of the node's record replaces it.

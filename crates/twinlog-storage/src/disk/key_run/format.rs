@@ -150,7 +150,7 @@ impl Geometry {
     }
 
     /// Turns the rows in `page` into the next page of the run.
-    pub(super) fn seal_page(&self, page: &mut Vec<u8>, is_last: bool) {
+    pub(super) fn write_page_checksum(&self, page: &mut Vec<u8>, is_last: bool) {
         let row_bytes = page.len();
         if !is_last {
             page.resize(self.get_page_capacity(), 0);

@@ -11,7 +11,7 @@ use super::{KeyHash, KeyRun, SCAN_PAGE_COUNT};
 use crate::disk::data_file::ExtentReader;
 use crate::disk::{Disk, ReadError};
 
-/// Transferring this many pages that are not needed costs about as much as a further read.
+/// Syncing this many pages that are not needed costs about as much as a further read.
 const MAX_GAP_PAGE_COUNT: u64 = 4;
 /// Bounds the reads in flight, behind which a WAL flush may wait.
 const MAX_PREFETCHED_PAGE_COUNT: u64 = 64;

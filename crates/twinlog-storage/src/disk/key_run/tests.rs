@@ -16,7 +16,7 @@ fn page_with_a_checksum_seed_has_its_golden_bytes_and_is_valid_only_at_its_posit
         checksum_seed: Some(7),
     };
     let mut page = b"rows".to_vec();
-    geometry.seal_page(&mut page, true);
+    geometry.write_page_checksum(&mut page, true);
     crate::golden::assert_golden_bytes(StoredVersion::V4, "key-run-page", &page);
     assert_eq!(geometry.verify_page(9, &page), Ok(&b"rows"[..]));
     assert!(geometry.verify_page(8, &page).is_err());

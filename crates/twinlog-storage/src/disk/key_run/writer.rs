@@ -123,7 +123,7 @@ impl<'a, 'b> RunBuilder<'a, 'b> {
     }
 
     fn finish_page(&mut self, is_last: bool) -> io::Result<()> {
-        self.geometry.seal_page(&mut self.page, is_last);
+        self.geometry.write_page_checksum(&mut self.page, is_last);
         self.file.append_bytes(&self.page)?;
         self.geometry.total_page_bytes += self.page.len() as u64;
         self.page.clear();

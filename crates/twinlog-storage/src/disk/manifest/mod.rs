@@ -48,7 +48,7 @@ pub(crate) struct Checkpoint {
     pub unapplied_entries: Vec<Entry>,
 }
 
-/// Data that a transfer or a repair has received. It counts for nothing until it is installed.
+/// Data that a state sync or a repair has received. It counts for nothing until it is installed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct StagedData {
     pub layout: Layout,

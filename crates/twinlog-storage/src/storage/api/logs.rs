@@ -36,7 +36,7 @@ impl Storage {
     }
 
     pub(super) fn finish_removal(&mut self, group_id: GroupId, record: &WalRecord<&[Entry]>) -> WriteSequence {
-        self.sender.cancel_transfer(&mut self.context, group_id);
+        self.sender.cancel_state_sync(&mut self.context, group_id);
         self.fetcher.discard_snapshot(&mut self.context, group_id);
         self.context.trim_limits.forget_offers(group_id);
         self.sender.forget_failures(group_id);

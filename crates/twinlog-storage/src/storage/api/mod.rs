@@ -7,7 +7,7 @@ mod prefetch;
 mod reads;
 mod repair;
 mod space;
+mod state_syncs;
 mod tails;
-mod transfers;
 
 pub use metrics::LayoutTotals;

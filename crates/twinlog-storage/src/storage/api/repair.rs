@@ -108,7 +108,7 @@ impl Storage {
         self.context.replicas.get_detached_entries().get(&group_id).map(|detached| detached.generation)
     }
 
-    /// Verifies every segment and key run of a group at the rate of a transfer, after those of the earlier requests.
+    /// Verifies every segment and key run of a group at the rate of a state sync, after those of the earlier requests.
     pub fn request_verification(&mut self, group_id: GroupId) {
         self.scrubber.request_verification(&mut self.context, group_id);
     }

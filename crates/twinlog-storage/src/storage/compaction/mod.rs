@@ -25,8 +25,8 @@ use super::manifest_writer::{DurableManifest, ManifestWriter};
 use super::repair::RepairManager;
 use super::scheduler::IoClass;
 use super::space::{Reservation, SpaceClass, SpaceManager, finish_data_files};
+use super::state_sync::fetcher::RangeFetcher;
 use super::timers::Timer;
-use super::transfer::fetcher::RangeFetcher;
 use crate::disk::key_run::Tombstones;
 use crate::disk::layout::{Layout, LayoutWriter};
 use crate::disk::pacing::PacedDisk;
@@ -309,11 +309,11 @@ impl Compactor {
         }
         let was_disk_full = context.space.is_full();
         let has_repair = batch.iter().any(|planned| planned.task.is_repair());
-        // Urgent rewrites use no network, so a low limit on transfers must not make them slower than the others.
+        // Urgent rewrites use no network, so a low limit on state syncs must not make them slower than the others.
         let config = &context.disk.config;
         let is_expedited = (has_repair || self.has_fragmented_key_index())
-            && config.transfer_bytes_per_second > config.compaction_bytes_per_second;
-        let class = if is_expedited { IoClass::Transfer } else { IoClass::Compaction };
+            && config.state_sync_bytes_per_second > config.compaction_bytes_per_second;
+        let class = if is_expedited { IoClass::StateSync } else { IoClass::Compaction };
         let run = move |disk: PacedDisk| async move {
             let result = run_batch(&disk, metadata_bytes, &mut batch).await;
             RewriteCompletion { batch, was_disk_full, metadata_bytes, result }
@@ -417,7 +417,7 @@ impl Compactor {
             context.counters.rewrites += u64::from(log.update_layout(|layout| output.apply(&planned.layout, layout)));
             return;
         };
-        // A transfer that started meanwhile needs the compacted prefix as it was, and a forced recovery voids a trim
+        // A state sync that started meanwhile needs the compacted prefix as it was, and a forced recovery voids a trim
         // that only an offer has named.
         let pass = self
             .passes

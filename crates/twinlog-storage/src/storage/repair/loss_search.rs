@@ -13,7 +13,7 @@ use twinlog_consensus::{GroupId, LogIndex, NodeId};
 use super::{GroupRepair, RepairManager, has_corrupt_segments};
 use crate::disk::layout::losses::fill::FoundEntries;
 use crate::storage::context::Context;
-use crate::storage::transfer::fetcher::RangeFetcher;
+use crate::storage::state_sync::fetcher::RangeFetcher;
 
 /// The ticks after which a node is asked again. It may have been repaired from a third one.
 const REPEAT_TICK_COUNT: u32 = 4;

@@ -20,7 +20,7 @@ use self::recheck::Recheck;
 pub(super) use self::recheck::RecheckCompletion;
 use self::segments::SegmentRepair;
 use super::context::Context;
-use super::transfer::fetcher::{FetchOutcome, RangeFetcher};
+use super::state_sync::fetcher::{FetchOutcome, RangeFetcher};
 use crate::disk::layout::Layout;
 use crate::disk::rewrite::splice::RepairMethod;
 use crate::{Event, ReplicaHealth};

@@ -9,7 +9,7 @@ use crate::GroupLog;
 use crate::disk::layout::Layout;
 use crate::disk::{ReadError, ReadErrorKind};
 use crate::storage::context::Context;
-use crate::storage::transfer::fetcher::RangeFetcher;
+use crate::storage::state_sync::fetcher::RangeFetcher;
 
 impl RepairManager {
     /// Starts the repair of a segment or the rebuild of the key index, if `error` shows corruption of data in use.

@@ -12,8 +12,8 @@ use twinlog_state_machine::{get_entry_offsets, visit_index_rows};
 use crate::codec::{compute_checksum, decode_entries};
 use crate::disk::detached_entries::{DetachedEntries, Fragment, get_last_generation};
 use crate::storage::context::Context;
-use crate::storage::transfer::message::{GapRequest, Message, Offer, send_message};
-use crate::storage::transfer::ranges::collect_chunk;
+use crate::storage::state_sync::message::{GapRequest, Message, Offer, send_message};
+use crate::storage::state_sync::ranges::collect_chunk;
 use crate::{DecodeError, Event, RestorationStep};
 
 #[derive(Default)]

@@ -16,7 +16,7 @@ use crate::disk::{ReadError, ReadErrorKind};
 use crate::storage::context::Context;
 use crate::storage::scheduler::IoClass;
 use crate::storage::scrub::verify_extent;
-use crate::storage::transfer::fetcher::RangeFetcher;
+use crate::storage::state_sync::fetcher::RangeFetcher;
 
 /// The pause before a recheck grows by this each time, up to the maximum.
 const PAUSE_STEP_TICK_COUNT: usize = 2;
@@ -178,5 +178,5 @@ pub(super) fn find_bad_sectors(context: &mut Context, group_id: GroupId, layout:
         }
         RecheckCompletion::BadSectors(group_id, errors)
     };
-    context.jobs.start_paced_job(IoClass::Transfer, "find bad sectors", verify);
+    context.jobs.start_paced_job(IoClass::StateSync, "find bad sectors", verify);
 }

@@ -14,8 +14,8 @@ use crate::disk::layout::losses::row_recovery::RecoveredRows;
 use crate::disk::manifest::StagedData;
 use crate::disk::rewrite::splice::{RepairMethod, Replacement, get_min_prefix_index};
 use crate::storage::context::Context;
-use crate::storage::transfer::fetcher::{Goal, RangeFetcher};
-use crate::storage::transfer::message::{ChunkRequest, ChunkScope, LossReport, Message, send_message};
+use crate::storage::state_sync::fetcher::{Goal, RangeFetcher};
+use crate::storage::state_sync::message::{ChunkRequest, ChunkScope, LossReport, Message, send_message};
 
 impl RepairManager {
     /// Starts a refill from `peer`, which has the lost entry `found_index`. The first attempt with each node needs a
@@ -37,7 +37,7 @@ impl RepairManager {
         };
         let last_index = get_min_prefix_index(&log.stored.layout);
         let last_epoch = log.get_summary().get_epoch(last_index);
-        let download_id = context.allocate_transfer_id();
+        let download_id = context.allocate_state_sync_id();
         corruption.search.report_request = Some((download_id, found_index));
         let request = ChunkRequest { download_id, first_index: LogIndex(1), last_index, last_epoch };
         send_message(context, group_id, peer, &Message::RequestLossReport(request));

@@ -16,8 +16,8 @@ use crate::disk::rewrite::splice::{RepairMethod, Replacement, get_min_prefix_ind
 use crate::disk::segment::Segment;
 use crate::storage::context::Context;
 use crate::storage::space::SpaceClass;
-use crate::storage::transfer::fetcher::{Goal, RangeFetcher};
-use crate::storage::transfer::message::ChunkScope;
+use crate::storage::state_sync::fetcher::{Goal, RangeFetcher};
+use crate::storage::state_sync::message::ChunkScope;
 
 /// A repair has failed once every corrupt segment has been rejected this many times, and twice by each source.
 const MIN_FAILED_ROUND_COUNT: u32 = 3;

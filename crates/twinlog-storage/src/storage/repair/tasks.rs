@@ -15,7 +15,7 @@ use crate::disk::read_retry::LossPolicy;
 use crate::disk::rewrite::{Task, TaskOutput};
 use crate::disk::{ReadError, ReadErrorKind};
 use crate::storage::context::Context;
-use crate::storage::transfer::fetcher::RangeFetcher;
+use crate::storage::state_sync::fetcher::RangeFetcher;
 
 impl RepairManager {
     /// Returns the rewrite that the replica's corruption calls for. It comes before any other.

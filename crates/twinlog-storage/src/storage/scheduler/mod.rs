@@ -25,8 +25,8 @@ pub(crate) enum IoClass {
     Checkpoint,
     /// Loads of key filters. Lookups read the disk until these are done.
     KeyFilters,
-    /// Transfers, repairs and salvages, which a second copy waits for.
-    Transfer,
+    /// State syncs, repairs and salvages, which a second copy waits for.
+    StateSync,
     /// Rewrites and deletions.
     Compaction,
     Scrub,
@@ -36,7 +36,7 @@ const IO_CLASSES: [IoClass; 6] = [
     IoClass::WalFile,
     IoClass::Checkpoint,
     IoClass::KeyFilters,
-    IoClass::Transfer,
+    IoClass::StateSync,
     IoClass::Compaction,
     IoClass::Scrub,
 ];
@@ -54,18 +54,18 @@ struct ClassRates {
 
 impl IoClass {
     fn compute_rates(self, config: &StorageConfig, demand: u64) -> ClassRates {
-        let (compaction, transfer) = (config.compaction_bytes_per_second, config.transfer_bytes_per_second);
+        let (compaction, state_sync) = (config.compaction_bytes_per_second, config.state_sync_bytes_per_second);
         let required = match self {
             Self::Checkpoint => demand,
             // A WAL file can have each page twice. A node may both send and receive, and each must outpace the appends.
             // A rewrite reads and writes each byte, and can do so more than once.
-            Self::WalFile | Self::Transfer | Self::Compaction => 2 * demand,
+            Self::WalFile | Self::StateSync | Self::Compaction => 2 * demand,
             Self::KeyFilters | Self::Scrub => 0,
         };
         let (guaranteed, limit) = match self {
             Self::WalFile | Self::Checkpoint => (required.max(compaction / 2), (required / 3 * 4).max(compaction)),
-            Self::KeyFilters => (transfer / 8, transfer / 2),
-            Self::Transfer => (transfer / 16 + required, transfer),
+            Self::KeyFilters => (state_sync / 8, state_sync / 2),
+            Self::StateSync => (state_sync / 16 + required, state_sync),
             Self::Compaction => (required.max(compaction), (2 * required).max(compaction.saturating_mul(2))),
             Self::Scrub => (config.scrub_bytes_per_second / 4, config.scrub_bytes_per_second),
         };
@@ -128,7 +128,7 @@ impl<T> IoScheduler<T> {
             waiting_job_count: 0,
             spare_rate: SpareRate::default(),
             spare: TokenBucket::default(),
-            max_spare_bytes_per_second: config.transfer_bytes_per_second,
+            max_spare_bytes_per_second: config.state_sync_bytes_per_second,
             step_bytes: config.step_bytes,
             deadline: None,
         };

@@ -47,18 +47,18 @@ fn jobs_of_one_class_share_its_limit() {
 
 #[test]
 fn spare_rate_follows_the_disk_and_goes_to_the_highest_priority() {
-    let mut disk = TestDisk::new(&[IoClass::Scrub, IoClass::Compaction, IoClass::Transfer]);
+    let mut disk = TestDisk::new(&[IoClass::Scrub, IoClass::Compaction, IoClass::StateSync]);
     disk.measure_rates(200);
-    let [_, _, _, transfer, compaction, scrub] = disk.measure_rates(200);
-    assert!((180..=240).contains(&transfer) && compaction <= 33 && scrub <= 3, "{transfer}, {compaction}, {scrub}");
+    let [_, _, _, state_sync, compaction, scrub] = disk.measure_rates(200);
+    assert!((180..=240).contains(&state_sync) && compaction <= 33 && scrub <= 3, "{state_sync}, {compaction}, {scrub}");
     disk.measure_rates(16);
-    let [_, _, _, transfer, compaction, scrub] = disk.measure_rates(16);
-    assert!((32..=60).contains(&transfer) && compaction >= 31 && scrub >= 1, "{transfer}, {compaction}, {scrub}");
+    let [_, _, _, state_sync, compaction, scrub] = disk.measure_rates(16);
+    assert!((32..=60).contains(&state_sync) && compaction >= 31 && scrub >= 1, "{state_sync}, {compaction}, {scrub}");
 }
 
 #[test]
 fn checkpoints_keep_up_with_the_appends_on_an_overloaded_disk() {
-    let mut disk = TestDisk::new(&[IoClass::Checkpoint, IoClass::Transfer]);
+    let mut disk = TestDisk::new(&[IoClass::Checkpoint, IoClass::StateSync]);
     disk.scheduler.set_demand(disk.now, &StorageConfig::default(), 300 << 20);
     assert!(disk.measure_rates(16)[1] >= 299);
 }

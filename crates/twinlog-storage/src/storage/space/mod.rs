@@ -59,7 +59,7 @@ pub(super) struct SpaceManager {
     downloads: ReservationPool,
     checkpoints: ReservationPool,
     measurement: Measurement,
-    /// An upper bound of the space that the appends and transfers of this process have taken.
+    /// An upper bound of the space that the appends and state syncs of this process have taken.
     consumed_bytes: u64,
     is_full: bool,
     follows_trim: bool,

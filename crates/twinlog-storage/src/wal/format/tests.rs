@@ -33,7 +33,7 @@ fn records_have_their_golden_bytes() {
     ];
     let mut bytes = Vec::new();
     records.iter().for_each(|record| record.encode(GroupId(302), &mut bytes));
-    seal_records(&mut bytes, None);
+    write_record_checksums(&mut bytes, None);
     for version in StoredVersion::ALL.into_iter().skip(1) {
         assert_golden_bytes(version, "wal-records", &bytes);
     }
@@ -47,7 +47,7 @@ fn records_have_their_golden_bytes() {
 fn node_state_has_its_golden_bytes() {
     let mut bytes = Vec::new();
     WalRecord::NodeState("node state".into()).encode(NO_GROUP, &mut bytes);
-    seal_records(&mut bytes, None);
+    write_record_checksums(&mut bytes, None);
     assert_golden_bytes(StoredVersion::V2, "wal-node-state", &bytes);
 }
 
@@ -78,7 +78,7 @@ fn restart_marker_has_its_golden_bytes() {
 #[test]
 fn sector_has_its_golden_bytes() {
     let mut sector = [7; 512];
-    crate::wal::sectors::seal_sectors(&mut sector, 1024, *b"walmagic");
+    crate::wal::sectors::write_sector_checksums(&mut sector, 1024, *b"walmagic");
     assert_golden_bytes(StoredVersion::V4, "wal-sector-end", &sector[500..]);
 }
 
@@ -86,7 +86,7 @@ fn sector_has_its_golden_bytes() {
 fn log_end_has_its_golden_bytes() {
     let mut bytes = Vec::new();
     WalRecord::LogEnd(create_sample_entries()[1].get_position()).encode(GroupId(302), &mut bytes);
-    seal_records(&mut bytes, None);
+    write_record_checksums(&mut bytes, None);
     assert_golden_bytes(StoredVersion::V4, "wal-log-end", &bytes);
 }
 
@@ -100,7 +100,7 @@ fn append_with_generation_has_its_golden_bytes() {
         entries,
     };
     record.encode(GroupId(302), &mut bytes);
-    seal_records(&mut bytes, None);
+    write_record_checksums(&mut bytes, None);
     assert_golden_bytes(StoredVersion::V4, "wal-append-with-generation", &bytes);
     let decoded = decode_records(bytes, 0);
     assert_eq!(format!("{decoded:?}"), format!("{:?}", [record]));
@@ -113,7 +113,7 @@ fn append_with_position_and_bound_checksum_has_its_golden_bytes() {
     let record = WalRecord::Append { applied_index: LogIndex(300), previous_generation, previous_position, entries };
     record.encode(GroupId(302), &mut bytes);
     let frame_seed = compute_frame_seed(*b"walmagic", 1, WriteSequence(4));
-    seal_records(&mut bytes, Some(frame_seed));
+    write_record_checksums(&mut bytes, Some(frame_seed));
     assert_golden_bytes(StoredVersion::V5, "wal-append-with-position", &bytes);
     assert!(decode_records(bytes.clone(), frame_seed + 1).is_empty());
     assert_eq!(format!("{:?}", decode_records(bytes, frame_seed)), format!("{:?}", [record]));
@@ -123,10 +123,10 @@ fn append_with_position_and_bound_checksum_has_its_golden_bytes() {
 fn search_behind_a_corrupt_header_ignores_a_record_inside_a_value() {
     let (mut imitation, mut bytes) = (Vec::new(), Vec::new());
     WalRecord::Remove.encode(GroupId(1), &mut imitation);
-    seal_records(&mut imitation, None);
+    write_record_checksums(&mut imitation, None);
     WalRecord::HardState(imitation.into()).encode(GroupId(2), &mut bytes);
     WalRecord::Empty.encode(GroupId(3), &mut bytes);
-    seal_records(&mut bytes, Some(7));
+    write_record_checksums(&mut bytes, Some(7));
     bytes[0] ^= 1;
     let records = RecordDecoder::new(bytes.clone().into(), bytes.len() as u64, 7).find_last_records();
     assert!(matches!(records[..], [(GroupId(3), Ok(WalRecord::Empty))]), "{records:?}");

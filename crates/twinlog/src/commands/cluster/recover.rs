@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use serde_json::Value;
 use twinlog_cluster::{
-    AdminClient, ClusterError, GroupSelection, NodeReports, RecoveryPlan, RecoveryRequest, ReplicaExtent, TakeoverPlan,
-    check_store_waits, execute_recovery, execute_takeovers, index_leaders, plan_recovery, plan_takeovers,
-    select_remaining_groups, select_unavailable_groups, wait_for_tail_checks,
+    AdminClient, ClusterError, GroupSelection, NodeReports, RecoveryPlan, RecoveryRequest, ReplicaExtent,
+    TailFailoverPlan, check_store_waits, execute_recovery, execute_tail_failovers, index_leaders, plan_recovery,
+    plan_tail_failovers, select_remaining_groups, select_unavailable_groups, wait_for_tail_checks,
 };
 use twinlog_proto::v1::{ClusterMetadata, TransferStatus};
 
@@ -67,7 +67,7 @@ pub struct Arguments {
 #[derive(Default, Serialize)]
 struct Report {
     dry_run: bool,
-    takeovers: Vec<TakeoverPlan>,
+    takeovers: Vec<TailFailoverPlan>,
     groups: Vec<RecoveryPlan>,
     skipped_groups: BTreeMap<u32, u32>,
     channels: Vec<Value>,
@@ -105,13 +105,13 @@ async fn recover_groups(arguments: Arguments, output: OutputArguments, report: &
     let is_selected = |group| arguments.all_unavailable || listed_groups.contains(&group);
     let inspection = inspect_selected_cluster(&admin, &arguments.cluster).await?;
     let (metadata, reports) = wait_for_tail_checks(&admin, inspection, keep_node_id, is_selected, timeout).await?;
-    let takeovers = plan_takeovers(&metadata, &reports, keep_node_id, is_selected);
+    let takeovers = plan_tail_failovers(&metadata, &reports, keep_node_id, is_selected);
     if !output.json {
         takeovers.iter().try_for_each(print_takeover)?;
     }
     report.takeovers.clone_from(&takeovers);
     if !arguments.dry_run
-        && let Err(error) = execute_takeovers(&admin, &metadata, &takeovers, timeout).await
+        && let Err(error) = execute_tail_failovers(&admin, &metadata, &takeovers, timeout).await
     {
         report.retain_completed_plans(&admin, &metadata).await;
         return Err(error.into());
@@ -310,7 +310,7 @@ fn describe_replica(replica: &ReplicaExtent) -> String {
     )
 }
 
-fn print_takeover(plan: &TakeoverPlan) -> anyhow::Result<()> {
+fn print_takeover(plan: &TailFailoverPlan) -> anyhow::Result<()> {
     print_line(format_args!("group {}: keeps generation {}", plan.group, plan.kept_replica.generation))?;
     print_line(format_args!("  keep     {}", describe_replica(&plan.kept_replica)))?;
     print_line(format_args!("  append   the survivor's tail on node {}", plan.holder_node_id))?;

@@ -18,7 +18,7 @@ use crate::support::{CONDITION_TIMEOUT, PROGRAM};
 
 pub const FIXTURE_WRITER_VARIABLE: &str = "CLUSTER_FIXTURE_WRITER";
 const WITNESS_PROCESS_COUNT: usize = 3;
-/// Makes a few seconds of load produce segments, merges, compactions, bulk transfers and expired producers.
+/// Makes a few seconds of load produce segments, merges, compactions, state syncs and expired producers.
 const NODE_SETTINGS: [&str; 5] = [
     "storage.small_files=true",
     "shard.bulk_transfer_threshold_bytes=4096",

@@ -62,7 +62,7 @@ impl Group {
     fn find_exposed_offset(&self, context: &ShardContext) -> Option<u64> {
         let lacks_space = |follower| {
             !context.peers.is_suspected(follower)
-                && (self.streams.has_failed_transfer(follower) || context.peers.is_disk_full(follower))
+                && (self.streams.has_failed_state_sync(follower) || context.peers.is_disk_full(follower))
         };
         let mut followers = self.replica.get_peer().into_iter().chain(self.replica.get_learner());
         (self.is_solo() && followers.any(lacks_space)).then(|| self.get_two_copy_offset(context))

@@ -5,8 +5,8 @@ use twinlog_consensus::{GroupId, NodeId};
 use crate::disk::layout::Layout;
 use crate::storage::context::Context;
 use crate::storage::space::SpaceClass;
-use crate::storage::transfer::fetcher::{Download, Goal, RangeFetcher};
-use crate::storage::transfer::message::Offer;
+use crate::storage::state_sync::fetcher::{Download, Goal, RangeFetcher};
+use crate::storage::state_sync::message::Offer;
 use crate::{Event, GroupLog};
 
 /// What the installation of a snapshot adds to a replica and removes from it.

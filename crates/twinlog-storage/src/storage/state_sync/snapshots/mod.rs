@@ -94,7 +94,7 @@ struct Confirmation {
     sequence: WriteSequence,
     group_id: GroupId,
     peer: NodeId,
-    transfer_id: u64,
+    state_sync_id: u64,
     installed_index: LogIndex,
 }
 
@@ -123,7 +123,7 @@ impl SnapshotReceiver {
                 context,
                 group_id,
                 peer,
-                &Message::Ended { transfer_id: offer.transfer_id, installed_index: None },
+                &Message::Ended { state_sync_id: offer.state_sync_id, installed_index: None },
             );
             return;
         };
@@ -154,7 +154,7 @@ impl SnapshotReceiver {
             fetcher.abandon_download(context, group_id);
         }
         if let Err(min_bytes) = admit_offer(context, group_id, &offer, start_offset, &staged.layout, can_compact) {
-            let rejection = Message::Ended { transfer_id: offer.transfer_id, installed_index: None };
+            let rejection = Message::Ended { state_sync_id: offer.state_sync_id, installed_index: None };
             reject_snapshot(context, fetcher, group_id, peer, offer, min_bytes);
             return send_message(context, group_id, peer, &rejection);
         }
@@ -174,21 +174,21 @@ impl SnapshotReceiver {
         self.offered_losses.values()
     }
 
-    /// Tells `peer` whether this node still works on its transfer.
+    /// Tells `peer` whether this node still works on its state sync.
     pub fn handle_probe(
         &mut self,
         context: &mut Context,
         fetcher: &mut RangeFetcher,
         group_id: GroupId,
         peer: NodeId,
-        transfer_id: u64,
+        state_sync_id: u64,
     ) {
-        let is_known = fetcher.confirm_transfer(group_id, transfer_id)
-            || self.confirmations.iter().any(|confirmation| confirmation.transfer_id == transfer_id);
+        let is_known = fetcher.confirm_state_sync(group_id, state_sync_id)
+            || self.confirmations.iter().any(|confirmation| confirmation.state_sync_id == state_sync_id);
         let reply = if is_known {
-            Message::InProgress { transfer_id }
+            Message::InProgress { state_sync_id }
         } else {
-            Message::Ended { transfer_id, installed_index: None }
+            Message::Ended { state_sync_id, installed_index: None }
         };
         send_message(context, group_id, peer, &reply);
     }
@@ -199,7 +199,7 @@ impl SnapshotReceiver {
             self.confirmations.pop_front_if(|confirmation| confirmation.sequence <= durable_sequence)
         {
             let message = Message::Ended {
-                transfer_id: confirmation.transfer_id,
+                state_sync_id: confirmation.state_sync_id,
                 installed_index: Some(confirmation.installed_index),
             };
             send_message(context, confirmation.group_id, confirmation.peer, &message);
@@ -241,7 +241,7 @@ impl SnapshotReceiver {
             start_offset: *start_offset,
             unapplied_entries: Vec::new(),
         };
-        let (peer, cache_id, transfer_id) = (*peer, *cache_id, offer.transfer_id);
+        let (peer, cache_id, state_sync_id) = (*peer, *cache_id, offer.state_sync_id);
         let sequence = wal.replace_replica(
             context,
             StoredReplica { group_id, checkpoint: Arc::new(checkpoint), layout: Arc::new(layout), staged: None },
@@ -254,7 +254,7 @@ impl SnapshotReceiver {
             sequence,
             group_id,
             peer,
-            transfer_id,
+            state_sync_id,
             installed_index: last_index,
         });
         self.offered_losses.remove(&group_id);

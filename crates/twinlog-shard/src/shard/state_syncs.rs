@@ -1,36 +1,36 @@
-//! Handles the results of transfers on both nodes (R14).
+//! Handles the results of state syncs on both nodes (R14).
 
 use std::time::Duration;
 
 use twinlog_consensus::{GroupId, LogPosition, LogSummary, NodeId, ReplicaId};
-use twinlog_storage::TransferOutcome;
+use twinlog_storage::StateSyncOutcome;
 
 use super::Shard;
 use crate::credit_order::{HeldInput, PeerMessage};
 use crate::group::replication::{Phase, SnapshotContext};
 use crate::peers::frame::Item;
 
-/// The pause after a failed transfer doubles up to the maximum. A follower without space refuses each offer.
+/// The pause after a failed state sync doubles up to the maximum. A follower without space refuses each offer.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 impl Shard {
-    pub(crate) fn handle_transfer_ended(&mut self, group_id: GroupId, node_id: NodeId, outcome: TransferOutcome) {
+    pub(crate) fn handle_state_sync_ended(&mut self, group_id: GroupId, node_id: NodeId, outcome: StateSyncOutcome) {
         let context = &mut self.context;
         let Some(group) = self.groups.get_mut(group_id) else { return };
         let mut streams = group.streams.streams.iter();
-        let stream = streams.find(|stream| stream.phase.has_transfer() && stream.follower.node_id == node_id);
+        let stream = streams.find(|stream| stream.phase.has_state_sync() && stream.follower.node_id == node_id);
         let Some(follower) = stream.map(|stream| stream.follower) else { return };
-        context.catch_up.record_transfer_end(group_id);
-        if outcome == TransferOutcome::Failed {
+        context.catch_up.record_state_sync_end(group_id);
+        if outcome == StateSyncOutcome::Failed {
             self.maintenance.urgent_group_ids.push(group_id);
         }
-        if let Some(transfer) = group.streams.find_last_transfer(follower) {
-            transfer.retry_delay = match outcome {
-                TransferOutcome::Completed(_) => Duration::ZERO,
-                TransferOutcome::Failed => (transfer.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+        if let Some(state_sync) = group.streams.find_last_state_sync(follower) {
+            state_sync.retry_delay = match outcome {
+                StateSyncOutcome::Completed(_) => Duration::ZERO,
+                StateSyncOutcome::Failed => (state_sync.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
             };
-            transfer.retry_at = context.now.monotonic + transfer.retry_delay;
+            state_sync.retry_at = context.now.monotonic + state_sync.retry_delay;
         }
         group.streams.set_phase(follower, Phase::Behind);
         group.resynchronize_with(context, follower);

@@ -64,7 +64,7 @@ pub(in crate::storage) fn collect_chunk<'a>(
     let has_space = |entry: &&Entry| {
         let previous_byte_count = byte_count;
         byte_count += get_payload_bytes(entry) as u64;
-        previous_byte_count < config.transfer_chunk_bytes
+        previous_byte_count < config.state_sync_chunk_bytes
     };
     entries.take_while(has_space).cloned().collect()
 }

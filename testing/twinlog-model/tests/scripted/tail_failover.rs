@@ -2,7 +2,7 @@
 
 use twinlog_consensus::{
     BlockedReason, DiskCheckResult, TailCheckResult,
-    TailUse::{Repair, Takeover},
+    TailUse::{Repair, TailFailover},
 };
 use twinlog_model::{Action, HolderAction, RestartKind};
 
@@ -10,7 +10,7 @@ use crate::test_group::*;
 
 #[test]
 fn peer_takes_over_from_a_lost_survivor() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     group.assert_commits(A);
     group.run(Action::Wipe(A));
     group.restart_holder(RestartKind::Crash);
@@ -19,8 +19,8 @@ fn peer_takes_over_from_a_lost_survivor() {
 }
 
 #[test]
-fn survivor_serves_nothing_after_a_takeover() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+fn survivor_serves_nothing_after_a_tail_failover() {
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     group.campaign_alone(B);
     group.assert_solo(B);
     group.assert_serves_nothing(A);
@@ -29,7 +29,7 @@ fn survivor_serves_nothing_after_a_takeover() {
 #[test]
 fn survivor_repairs_itself_on_a_copy_from_before_its_epoch() {
     for kind in [RestartKind::OldDisk, RestartKind::DetectedOldDisk] {
-        let mut group = TestGroup::start_with_holders(3, Takeover);
+        let mut group = TestGroup::start_with_holders(3, TailFailover);
         group.run(Action::BackUpDisk(A));
         group.cut_and_fence(A, B);
         (0..2).for_each(|_| group.assert_commits(A));
@@ -56,7 +56,7 @@ fn unverified_or_missing_tail_elects_no_peer() {
     for (kind, has_backup) in
         [(RestartKind::Reboot, false), (RestartKind::OldDisk, true), (RestartKind::OldDisk, false)]
     {
-        let mut group = TestGroup::start_with_holders(3, Takeover);
+        let mut group = TestGroup::start_with_holders(3, TailFailover);
         group.run(Action::Fence(A));
         group.run(Action::Disconnect(A, B));
         if has_backup {
@@ -72,7 +72,7 @@ fn unverified_or_missing_tail_elects_no_peer() {
 
 #[test]
 fn tail_that_starts_after_the_peers_log_does_not_elect_it() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     let to_peer = Hold::MessagesBetween { source: HOLDER, destination: B };
     group.hold(to_peer);
     group.campaign_alone(B);
@@ -85,7 +85,7 @@ fn tail_that_starts_after_the_peers_log_does_not_elect_it() {
 
 #[test]
 fn backfill_lets_the_peer_take_over_from_a_new_holder() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     group.run(Action::SetHolder { node: A, holder: Some(SECOND_HOLDER) });
     group.assert_commits(A);
     (0..2).for_each(|_| group.run(Action::Backfill(A)));
@@ -99,7 +99,7 @@ fn backfill_lets_the_peer_take_over_from_a_new_holder() {
 
 #[test]
 fn prefill_lets_the_peer_take_over_from_a_new_holder_without_a_backfill() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     group.run(Action::Holder(SECOND_HOLDER, HolderAction::Prefill(A)));
     group.run(Action::SetHolder { node: A, holder: Some(SECOND_HOLDER) });
     group.run(Action::Wipe(A));
@@ -109,7 +109,7 @@ fn prefill_lets_the_peer_take_over_from_a_new_holder_without_a_backfill() {
 
 #[test]
 fn prefill_of_a_returned_holder_continues_its_earlier_tail() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     for action in [Action::Append(A), Action::SetHolder { node: A, holder: None }, Action::Append(A)] {
         group.run(action);
     }
@@ -122,7 +122,7 @@ fn prefill_of_a_returned_holder_continues_its_earlier_tail() {
 
 #[test]
 fn partly_filled_tail_does_not_elect_the_peer() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     let to_new_holder = Hold::MessagesBetween { source: A, destination: SECOND_HOLDER };
     group.hold(to_new_holder);
     group.restart(A, RestartKind::Reboot);
@@ -150,7 +150,7 @@ fn rolled_back_replica_does_not_use_its_peers_vote() {
 
 #[test]
 fn forced_recovery_of_the_peer_keeps_the_entries_of_the_tail() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     group.assert_commits(A);
     let expected_entries = group.world.get_node(A).disk.entries.clone();
     group.run(Action::Wipe(A));
@@ -162,7 +162,7 @@ fn forced_recovery_of_the_peer_keeps_the_entries_of_the_tail() {
 
 #[test]
 fn late_fence_of_a_restored_leader_does_not_elect_its_restored_peer() {
-    for tail_use in [Repair, Takeover] {
+    for tail_use in [Repair, TailFailover] {
         let mut group = TestGroup::start_with_holders(3, tail_use);
         group.run(Action::BackUpDisk(A));
         group.run(Action::BackUpDisk(B));
@@ -204,7 +204,7 @@ fn rebooted_or_restored_peer_takes_over_with_consent_and_in_the_same_generation(
         group.restart(B, kind);
         group.campaign_alone(B);
         assert_eq!((group.is_leader(B), get_tail_result(&group)), (false, Some(TailCheckResult::Complete)));
-        group.run(Action::AllowTakeover(B));
+        group.run(Action::AllowTailFailover(B));
         group.assert_solo(B);
         assert_eq!(group.get_status(B).generation.0, 1);
     }
@@ -224,7 +224,7 @@ fn consent_does_not_elect_the_peer_of_an_incomplete_tail() {
         group.run(Action::Wipe(A));
         group.run(Action::Holder(HOLDER, fault));
         group.campaign_alone(B);
-        group.run(Action::AllowTakeover(B));
+        group.run(Action::AllowTailFailover(B));
         assert_eq!((group.is_leader(B), get_tail_result(&group)), (false, Some(expected)));
     }
 }
@@ -250,7 +250,7 @@ fn candidate_commits_only_the_committed_part_of_the_tail_before_its_election() {
     group.run(Action::Wipe(A));
     group.campaign_alone(B);
     group.hold(Hold::Requests(B));
-    group.run(Action::AllowTakeover(B));
+    group.run(Action::AllowTailFailover(B));
     assert_eq!((group.is_leader(B), group.get_replica(B).get_commit_index()), (false, expected_index));
 }
 
@@ -318,18 +318,18 @@ fn survivor_that_restarts_during_its_repair_counts_no_second_copy() {
 }
 
 #[test]
-fn reboot_of_the_holder_leaves_a_tail_complete_only_if_its_disk_has_the_seal() {
-    let [back_up, seal] = [HolderAction::BackUpDisk, HolderAction::Seal].map(|action| Action::Holder(HOLDER, action));
-    for (actions, expects_takeover) in
-        [([Action::Append(A), seal, back_up], true), ([back_up, Action::Append(A), seal], false)]
+fn reboot_of_the_holder_leaves_a_tail_complete_only_if_its_disk_has_the_close() {
+    let [back_up, close] = [HolderAction::BackUpDisk, HolderAction::Close].map(|action| Action::Holder(HOLDER, action));
+    for (actions, expects_tail_failover) in
+        [([Action::Append(A), close, back_up], true), ([back_up, Action::Append(A), close], false)]
     {
         let mut group = TestGroup::start_tail_epoch(Repair);
         actions.into_iter().for_each(|action| group.run(action));
         group.restart_holder(RestartKind::OldDisk);
         group.run(Action::Wipe(A));
         group.campaign_alone(B);
-        group.run(Action::AllowTakeover(B));
-        assert_eq!(group.is_leader(B), expects_takeover);
+        group.run(Action::AllowTailFailover(B));
+        assert_eq!(group.is_leader(B), expects_tail_failover);
     }
 }
 
@@ -338,7 +338,7 @@ fn time_mark_needs_no_consent_unless_a_command_precedes_it_or_the_holder_is_reve
     let (mark, fence) = (Action::AppendTimeMark(A), Action::Fence(A));
     let [back_up, revert] =
         [HolderAction::BackUpMemory, HolderAction::SwapMemory].map(|action| Action::Holder(HOLDER, action));
-    for (actions, expects_takeover) in [
+    for (actions, expects_tail_failover) in [
         (&[mark, fence][..], true),
         (&[fence, mark], true),
         (&[fence, mark, mark], true),
@@ -353,7 +353,7 @@ fn time_mark_needs_no_consent_unless_a_command_precedes_it_or_the_holder_is_reve
         actions.iter().for_each(|action| group.run(*action));
         group.run(Action::Wipe(A));
         group.campaign_alone(B);
-        assert_eq!(group.is_leader(B), expects_takeover, "{actions:?}");
+        assert_eq!(group.is_leader(B), expects_tail_failover, "{actions:?}");
     }
 }
 
@@ -391,8 +391,8 @@ fn read_does_not_wait_for_the_record_write_of_a_background_command() {
 }
 
 #[test]
-fn reverted_survivor_that_a_takeover_deposes_replaces_its_unconfirmed_entry() {
-    let mut group = TestGroup::start_tail_epoch(Takeover);
+fn reverted_survivor_that_a_tail_failover_deposes_replaces_its_unconfirmed_entry() {
+    let mut group = TestGroup::start_tail_epoch(TailFailover);
     group.run(Action::BackUpMemory(A));
     group.assert_commits(A);
     group.hold(Hold::MessagesBetween { source: HOLDER, destination: A });

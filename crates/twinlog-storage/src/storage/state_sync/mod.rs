@@ -11,7 +11,7 @@ mod tail_source;
 
 use std::time::Duration;
 
-/// The unit of all timeouts of transfers and repairs.
+/// The unit of all timeouts of state syncs and repairs.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// The ticks without a message after which either side gives a transfer up.
+/// The ticks without a message after which either side gives a state sync up.
 const MAX_SILENT_TICK_COUNT: u32 = 120;

@@ -85,7 +85,7 @@ impl Group {
 
     /// Deletes or advances the cursor of a leader as far as the last sweep allows, and requests the next sweep.
     /// Returns whether it has deleted the cursor.
-    pub fn release_trim_hold(&mut self, context: &mut ShardContext) -> bool {
+    pub fn release_trim_limit(&mut self, context: &mut ShardContext) -> bool {
         let Some(held_offset) = self.find_repair_offset() else {
             context.channels.get_repair_cursors_mut().forget_cursor(self.id);
             return false;

@@ -19,7 +19,7 @@ const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A group whose kept replica has every acknowledged write once it has appended a tail.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct TakeoverPlan {
+pub struct TailFailoverPlan {
     pub group: u32,
     pub kept_replica: ReplicaExtent,
     pub holder_node_id: u32,
@@ -29,19 +29,19 @@ pub(super) fn get_tail_state(replica: &ReplicaStatus) -> Option<TailCheckState> 
     replica.tail_check.as_ref().map(|check| check.state())
 }
 
-/// Plans a takeover by `keep_node_id` for each group without a leader that `is_selected`, if its tail allows one.
-pub fn plan_takeovers(
+/// Plans a tail failover by `keep_node_id` for each group without a leader that `is_selected`, if its tail allows one.
+pub fn plan_tail_failovers(
     metadata: &ClusterMetadata,
     reports: &NodeReports,
     keep_node_id: u32,
     is_selected: impl Fn(u32) -> bool,
-) -> Vec<TakeoverPlan> {
+) -> Vec<TailFailoverPlan> {
     let groups = (0..).zip(index_replicas(metadata, reports));
     let unavailable_groups = groups.filter(|(group, replicas)| is_selected(*group) && find_leader(replicas).is_none());
     let plans = unavailable_groups.filter_map(|(group, replicas)| {
         let replica = replicas.get(&keep_node_id)?;
         let holder_node_id = find_complete_tail(reports, replica)?;
-        Some(TakeoverPlan { group, kept_replica: ReplicaExtent::new(keep_node_id, replica), holder_node_id })
+        Some(TailFailoverPlan { group, kept_replica: ReplicaExtent::new(keep_node_id, replica), holder_node_id })
     });
     plans.collect()
 }
@@ -66,7 +66,8 @@ pub async fn wait_for_tail_checks(
     let groups: Vec<_> = kept_replicas.filter(is_refused).map(|replica| replica.group).collect();
     // The survivor may have changed its holder since the kept replica has read the register.
     for group in groups.into_iter().filter(|group| is_selected(*group)) {
-        request_takeover(admin, &metadata, keep_node_id, TakeOverFromTailRequest { group, check_only: true }).await?;
+        request_tail_failover(admin, &metadata, keep_node_id, TakeOverFromTailRequest { group, check_only: true })
+            .await?;
     }
     (metadata, reports) = admin.inspect_nodes(metadata).await?;
     let start_time = Instant::now();
@@ -114,7 +115,7 @@ fn describe_startup_wait(reports: &NodeReports, node_id: u32, replicas: &[&Repli
     Some(format!("the witness store has not returned the register of group {group}"))
 }
 
-async fn request_takeover(
+async fn request_tail_failover(
     admin: &AdminClient,
     metadata: &ClusterMetadata,
     node_id: u32,
@@ -124,22 +125,23 @@ async fn request_takeover(
     admin.change_node(address, async |mut stub| stub.take_over_from_tail(request).await).await
 }
 
-/// Starts the takeovers of `plans`, and waits until each group has a leader. Fails once no kept log has grown for `timeout`.
-pub async fn execute_takeovers(
+/// Starts the tail failovers of `plans`, and waits until each group has a leader. Fails once no kept log has grown for `timeout`.
+pub async fn execute_tail_failovers(
     admin: &AdminClient,
     metadata: &ClusterMetadata,
-    plans: &[TakeoverPlan],
+    plans: &[TailFailoverPlan],
     timeout: Duration,
 ) -> Result<(), ClusterError> {
-    for &TakeoverPlan { group, kept_replica: ReplicaExtent { node_id, .. }, .. } in plans {
-        request_takeover(admin, metadata, node_id, TakeOverFromTailRequest { group, check_only: false }).await?;
+    for &TailFailoverPlan { group, kept_replica: ReplicaExtent { node_id, .. }, .. } in plans {
+        request_tail_failover(admin, metadata, node_id, TakeOverFromTailRequest { group, check_only: false }).await?;
     }
     let (mut remaining_plans, mut progress_time) = (plans.to_vec(), Instant::now());
     while !remaining_plans.is_empty() {
         sleep(POLL_INTERVAL).await;
         let (metadata, reports) = admin.inspect_nodes(metadata.clone()).await?;
         let replicas_by_group = index_replicas(&metadata, &reports);
-        let find_kept = |plan: &TakeoverPlan| replicas_by_group[plan.group as usize].get(&plan.kept_replica.node_id);
+        let find_kept =
+            |plan: &TailFailoverPlan| replicas_by_group[plan.group as usize].get(&plan.kept_replica.node_id);
         remaining_plans.retain(|plan| find_leader(&replicas_by_group[plan.group as usize]).is_none());
         for plan in &mut remaining_plans {
             if let Some(kept) = find_kept(plan).filter(|kept| kept.last_index > plan.kept_replica.last_index) {
@@ -149,7 +151,7 @@ pub async fn execute_takeovers(
         if let Some(plan) = remaining_plans.first().filter(|_| progress_time.elapsed() >= timeout) {
             let reason =
                 find_kept(plan).map_or("the kept node does not answer".into(), |kept| describe_wait(&reports, kept));
-            return Err(ClusterError::TakeoverTimeout { group: plan.group, timeout, reason });
+            return Err(ClusterError::TailFailoverTimeout { group: plan.group, timeout, reason });
         }
     }
     Ok(())

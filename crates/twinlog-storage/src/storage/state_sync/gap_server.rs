@@ -85,7 +85,7 @@ impl GapServer {
             let segments = layout.as_ref().map_or(&[][..], |layout| &layout.segments);
             Scan::new_from_index(previous.index.get_next()).visit_entries::<ReadError>(disk, segments, |entry| {
                 put_entry(&mut bytes, &entry);
-                let is_last = entry.index >= last_index || bytes.len() as u64 >= disk.config.transfer_chunk_bytes;
+                let is_last = entry.index >= last_index || bytes.len() as u64 >= disk.config.state_sync_chunk_bytes;
                 Ok(if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             })?;
             Ok(bytes)
@@ -106,7 +106,7 @@ impl GapServer {
             Ok(bytes) => {
                 let message = Message::GapEntries { request, checksum: compute_checksum(&bytes) };
                 let message = message.encode(context.get_format_version(), group_id, &bytes);
-                context.events.push_back(Event::SendTransferMessage { peer, message });
+                context.events.push_back(Event::SendStateSyncMessage { peer, message });
             }
             Err(error) => {
                 context.requests.report_read_errors(group_id, [error]);

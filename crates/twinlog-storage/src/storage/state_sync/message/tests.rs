@@ -1,4 +1,4 @@
-//! Golden bytes of the transfer messages.
+//! Golden bytes of the state sync messages.
 
 use twinlog_consensus::{Subterm, Term};
 
@@ -19,10 +19,10 @@ fn create_sample_messages() -> [Message; 7] {
     let summary = create_sample_replica().checkpoint.summary.clone();
     let generation = Some(Generation(11));
     [
-        Message::Offer(Offer { transfer_id: 12, summary, state: "state".into(), prefix, context: "context".into() }),
-        Message::Probe { transfer_id: 13 },
-        Message::InProgress { transfer_id: 14 },
-        Message::Ended { transfer_id: 15, installed_index: Some(LogIndex(16)) },
+        Message::Offer(Offer { state_sync_id: 12, summary, state: "state".into(), prefix, context: "context".into() }),
+        Message::Probe { state_sync_id: 13 },
+        Message::InProgress { state_sync_id: 14 },
+        Message::Ended { state_sync_id: 15, installed_index: Some(LogIndex(16)) },
         Message::RequestChunk(request),
         Message::Chunk(ChunkHeader { request, last_index: LogIndex(17), prefix, generation, checksum: 18 << 24 }),
         Message::ChunkUnavailable(request),
@@ -45,7 +45,7 @@ fn messages_have_their_golden_bytes() {
 
 #[test]
 fn unknown_version_is_refused() {
-    let mut bytes = Message::Probe { transfer_id: 1 }.encode(ClusterVersion::NEWEST, GroupId(0), &[]).to_vec();
+    let mut bytes = Message::Probe { state_sync_id: 1 }.encode(ClusterVersion::NEWEST, GroupId(0), &[]).to_vec();
     bytes[0] += 1;
     assert!(Message::decode(&bytes.into()).unwrap_err().to_string().contains("format version"));
 }

@@ -9,8 +9,8 @@ use super::staging::decode_chunk;
 use super::{Chunk, FetchOutcome, INITIAL_TIMEOUT_TICK_COUNT, RangeFetcher};
 use crate::disk::layout::losses::fill::{FoundEntries, SourceCompaction};
 use crate::storage::context::Context;
-use crate::storage::transfer::MAX_SILENT_TICK_COUNT;
-use crate::storage::transfer::message::{ChunkHeader, ChunkRequest, Message, send_message};
+use crate::storage::state_sync::MAX_SILENT_TICK_COUNT;
+use crate::storage::state_sync::message::{ChunkHeader, ChunkRequest, Message, send_message};
 
 /// An unanswered request. A group has at most one.
 pub(super) struct Probe {
@@ -52,7 +52,7 @@ impl RangeFetcher {
         let download_id = match self.probes.get(&group_id) {
             Some(_) if !self.has_probe_timed_out(group_id) => return,
             Some(probe) => probe.request.download_id,
-            None => context.allocate_transfer_id(),
+            None => context.allocate_state_sync_id(),
         };
         let Some(summary) = context.get_log(group_id).map(|log| log.get_summary()) else { return };
         let (first_index, last_index) = indexes.into_inner();

@@ -31,7 +31,7 @@ pub(in crate::storage) struct Prefix {
 /// A snapshot, except for its entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::storage) struct Offer {
-    pub transfer_id: u64,
+    pub state_sync_id: u64,
     pub summary: LogSummary,
     /// The encoded `GroupState`.
     pub state: Bytes,
@@ -91,16 +91,16 @@ pub(in crate::storage) struct LossReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::storage) enum Message {
     Offer(Offer),
-    /// Asks whether the receiver still works on the transfer.
+    /// Asks whether the receiver still works on the state sync.
     Probe {
-        transfer_id: u64,
+        state_sync_id: u64,
     },
     InProgress {
-        transfer_id: u64,
+        state_sync_id: u64,
     },
     /// `installed_index` is `None` after a failure.
     Ended {
-        transfer_id: u64,
+        state_sync_id: u64,
         installed_index: Option<LogIndex>,
     },
     RequestChunk(ChunkRequest),
@@ -154,5 +154,5 @@ impl Message {
 
 pub(in crate::storage) fn send_message(context: &mut Context, group_id: GroupId, peer: NodeId, message: &Message) {
     let message = message.encode(context.get_format_version(), group_id, &[]);
-    context.events.push_back(Event::SendTransferMessage { peer, message });
+    context.events.push_back(Event::SendStateSyncMessage { peer, message });
 }

@@ -8,9 +8,9 @@ use twinlog_sim::{Fault, FaultId, Simulation, SimulationConfig, Target, Violatio
 use crate::support::*;
 
 /// Returns an idle group whose leader A has fenced in a tail epoch, and the cut.
-fn start_idle_tail(seed: u64, tail_takeover: bool, cut: Fault) -> Result<(Simulation, FaultId), Violation> {
+fn start_idle_tail(seed: u64, tail_failover: bool, cut: Fault) -> Result<(Simulation, FaultId), Violation> {
     let mut config = SimulationConfig { request_rate: 0.0, ..SimulationConfig::new(seed, 6, 1) };
-    config.shard.tail_takeover = tail_takeover;
+    config.shard.tail_takeover = tail_failover;
     let mut simulation = start_cluster(config)?;
     assert_eq!(append_on_node(&mut simulation, NODE_A)?, Ok(2));
     let cut = simulation.start_fault(cut);
@@ -70,7 +70,7 @@ fn idle_survivor_replaces_a_holder_that_does_not_reach_the_witness() -> TestResu
 }
 
 #[test]
-fn read_errors_of_the_holder_only_delay_a_takeover() -> TestResult {
+fn read_errors_of_the_holder_only_delay_a_tail_failover() -> TestResult {
     let (mut simulation, cut) = start_idle_tail(0, true, RACK_CUT)?;
     let node_id = simulation.get_replica(NODE_A, 0).and_then(Replica::get_holder).unwrap().replica_id.node_id.0;
     simulation.set_request_rate(300.0);

@@ -16,8 +16,8 @@ use crate::file_system::is_disk_full_error;
 use crate::storage::context::Context;
 use crate::storage::scheduler::IoClass;
 use crate::storage::space::{Reservation, finish_data_files};
+use crate::storage::state_sync::message::Prefix;
 use crate::storage::timers::Timer;
-use crate::storage::transfer::message::Prefix;
 use crate::{DecodeError, OpenMode};
 
 /// Small downloads wait this long after a job has started, so that many share its files, unless all are received. Each new file costs a commit of
@@ -84,7 +84,7 @@ impl RangeFetcher {
             let result = stage_downloads(&disk, metadata_bytes, chunks).await;
             StagingCompletion { first_file_id, reservations, downloads, result }
         };
-        context.jobs.start_paced_job(IoClass::Transfer, "stage chunks", stage);
+        context.jobs.start_paced_job(IoClass::StateSync, "stage chunks", stage);
         true
     }
 

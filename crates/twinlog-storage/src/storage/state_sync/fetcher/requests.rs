@@ -5,8 +5,8 @@ use twinlog_consensus::GroupId;
 use super::{Download, FetchOutcome, Goal, MAX_LATER_REQUEST_COUNT, MAX_STAGING_JOB_COUNT, RangeFetcher};
 use crate::storage::context::Context;
 use crate::storage::space::SpaceClass;
-use crate::storage::transfer::MAX_SILENT_TICK_COUNT;
-use crate::storage::transfer::message::{ChunkScope, Message, send_message};
+use crate::storage::state_sync::MAX_SILENT_TICK_COUNT;
+use crate::storage::state_sync::message::{ChunkScope, Message, send_message};
 
 impl RangeFetcher {
     pub fn start_due_jobs(&mut self, context: &mut Context) {
@@ -116,5 +116,5 @@ impl RangeFetcher {
 
 fn has_space_for_chunk(context: &Context) -> bool {
     let config = &context.disk.config;
-    context.space.has_space(SpaceClass::Repair, config.transfer_chunk_bytes.min(config.segment_bytes))
+    context.space.has_space(SpaceClass::Repair, config.state_sync_chunk_bytes.min(config.segment_bytes))
 }

@@ -7,7 +7,7 @@ use crate::GroupLog;
 use crate::disk::rewrite::splice::RepairMethod;
 use crate::storage::context::Context;
 use crate::storage::space::SpaceClass;
-use crate::storage::transfer::message::{ChunkRequest, ChunkScope};
+use crate::storage::state_sync::message::{ChunkRequest, ChunkScope};
 
 impl RangeFetcher {
     /// Returns whether `request` is the group's unanswered one, which the sender may have narrowed.
@@ -78,14 +78,14 @@ impl RangeFetcher {
         download.chunks.push(chunk);
         download.reservations.push(context.space.reserve_without_limit(SpaceClass::Repair, byte_count));
         download.is_large |=
-            matches!(download.goal, Goal::Snapshot { .. }) && byte_count >= context.disk.config.transfer_chunk_bytes;
+            matches!(download.goal, Goal::Snapshot { .. }) && byte_count >= context.disk.config.state_sync_chunk_bytes;
         (download.request.first_index, download.silent_tick_count) = (header.last_index.get_next(), 0);
         // Finishing one group after another restores second copies soonest, and keeps few buffers open.
         let queue = self.peers.entry(peer).or_default();
         let waiting = if download.is_large { &mut queue.waiting_large } else { &mut queue.waiting };
         waiting.push_front(group_id);
         self.buffered_group_ids.insert(group_id);
-        context.counters.transfer_received_bytes += byte_count;
+        context.counters.state_sync_received_bytes += byte_count;
         Some(FetchOutcome::Answered)
     }
 

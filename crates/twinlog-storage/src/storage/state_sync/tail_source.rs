@@ -73,7 +73,7 @@ impl TailSource {
         let mut parts = Vec::new();
         for (tail, last_index) in &mut self.tails {
             let indexes = self.request.first_index..=*last_index;
-            let entries = tail.read_intact_entries(disk, indexes, disk.config.transfer_chunk_bytes)?;
+            let entries = tail.read_intact_entries(disk, indexes, disk.config.state_sync_chunk_bytes)?;
             if let Some(first_index) = entries.first().map(|entry| entry.index) {
                 let last_epoch = Some(tail.stored.find_nearest_position(*last_index).epoch);
                 parts

@@ -5,17 +5,17 @@ use twinlog_consensus::{GroupId, LogIndex, LogSummary, NodeId};
 
 use crate::disk::layout::losses::Losses;
 use crate::orphans::entry_search::LostEntries;
-use crate::storage::transfer::fetcher::{Chunk, Goal};
-use crate::storage::transfer::message::{ChunkRequest, ChunkScope, Message};
-use crate::storage::transfer::sender::send_loss_report;
-use crate::storage::transfer::snapshots::{ValidOffer, enforce_space_limit};
-use crate::{DecodeError, Storage, StorageError, TransferProgress, WriteSequence};
+use crate::storage::state_sync::fetcher::{Chunk, Goal};
+use crate::storage::state_sync::message::{ChunkRequest, ChunkScope, Message};
+use crate::storage::state_sync::sender::send_loss_report;
+use crate::storage::state_sync::snapshots::{ValidOffer, enforce_space_limit};
+use crate::{DecodeError, StateSyncProgress, Storage, StorageError, WriteSequence};
 
 impl Storage {
     /// Starts or resumes sending the group's log to `peer`, which must have a replica. The snapshot ends at
     /// [`crate::GroupLog::get_applied_index`]. `snapshot_context` reaches the peer's [`crate::Event::SnapshotStaged`]. Replaces an
-    /// earlier transfer of the group. Fails while `peer` may have lost entries, which the snapshot would overwrite.
-    pub fn start_transfer(
+    /// earlier state sync of the group. Fails while `peer` may have lost entries, which the snapshot would overwrite.
+    pub fn start_state_sync(
         &mut self,
         group_id: GroupId,
         peer: NodeId,
@@ -28,14 +28,14 @@ impl Storage {
         self.sender.offer_snapshot(&mut self.context, group_id, peer, snapshot_context)
     }
 
-    /// Returns the state of the group's outgoing transfer, if one runs.
-    pub fn find_outgoing_transfer(&self, group_id: GroupId) -> Option<TransferProgress> {
+    /// Returns the state of the group's outgoing state sync, if one runs.
+    pub fn find_outgoing_state_sync(&self, group_id: GroupId) -> Option<StateSyncProgress> {
         self.sender.find_progress(group_id)
     }
 
-    /// Restarts the timeout of a transfer whose receiver has staged the snapshot, and so requests nothing.
-    pub fn prolong_transfer(&mut self, group_id: GroupId) {
-        self.sender.prolong_transfer(group_id);
+    /// Restarts the timeout of a state sync whose receiver has staged the snapshot, and so requests nothing.
+    pub fn prolong_state_sync(&mut self, group_id: GroupId) {
+        self.sender.prolong_state_sync(group_id);
     }
 
     /// Returns the fields of the group's last [`crate::Event::SnapshotStaged`], while that snapshot can be installed.
@@ -51,7 +51,7 @@ impl Storage {
         let sender = self.fetcher.get_download(group_id).map(|download| download.peer);
         let sequence =
             self.snapshots.install_snapshot(&mut self.context, &mut self.wal, &mut self.fetcher, group_id)?;
-        self.sender.cancel_transfer(&mut self.context, group_id);
+        self.sender.cancel_state_sync(&mut self.context, group_id);
         self.compactor.check_key_runs(&mut self.context, group_id);
         self.repair.watch_new_losses(&mut self.context, group_id);
         // The sender has the same lost ranges, and has asked this replica for them before its offer.
@@ -78,29 +78,29 @@ impl Storage {
     }
 
     /// Reports that more bytes of a large message from `peer` have arrived, so that its other answers are not overdue.
-    pub fn record_transfer_progress(&mut self, peer: NodeId) {
+    pub fn record_state_sync_progress(&mut self, peer: NodeId) {
         self.fetcher.record_progress(peer);
     }
 
     /// Handles a message that storage on `peer` sent. A malformed message is an error and changes nothing.
-    pub fn handle_transfer_message(&mut self, peer: NodeId, message: Bytes) -> Result<(), DecodeError> {
+    pub fn handle_state_sync_message(&mut self, peer: NodeId, message: Bytes) -> Result<(), DecodeError> {
         self.context.timers.request_poll();
         let (version, group_id, message, entries) = Message::decode(&message)?;
         self.raise_format_version(version);
         if !entries.is_empty() {
-            self.record_transfer_progress(peer);
+            self.record_state_sync_progress(peer);
         }
         match message {
             Message::Offer(offer) => self.dispatch_offer(group_id, peer, ValidOffer::new(offer, Losses::default())?),
             Message::OfferWithLosses(offer, losses) => {
                 self.dispatch_offer(group_id, peer, ValidOffer::new(offer, Losses::decode(&losses)?)?)
             }
-            Message::Probe { transfer_id } => {
-                self.snapshots.handle_probe(&mut self.context, &mut self.fetcher, group_id, peer, transfer_id)
+            Message::Probe { state_sync_id } => {
+                self.snapshots.handle_probe(&mut self.context, &mut self.fetcher, group_id, peer, state_sync_id)
             }
-            Message::InProgress { transfer_id } => self.sender.record_progress(group_id, peer, transfer_id),
-            Message::Ended { transfer_id, installed_index } => {
-                self.sender.handle_transfer_end(&mut self.context, group_id, peer, transfer_id, installed_index)
+            Message::InProgress { state_sync_id } => self.sender.record_progress(group_id, peer, state_sync_id),
+            Message::Ended { state_sync_id, installed_index } => {
+                self.sender.handle_state_sync_end(&mut self.context, group_id, peer, state_sync_id, installed_index)
             }
             Message::RequestChunk(request) => self.sender.queue_request(group_id, peer, request, ChunkScope::Whole),
             Message::RequestAvailableChunk(request) => {
@@ -153,9 +153,9 @@ impl Storage {
         }
     }
 
-    /// Ends the group's outgoing transfer, if any, without an event. The peer keeps what it has staged.
-    pub fn cancel_transfer(&mut self, group_id: GroupId) {
-        self.sender.cancel_transfer(&mut self.context, group_id);
+    /// Ends the group's outgoing state sync, if any, without an event. The peer keeps what it has staged.
+    pub fn cancel_state_sync(&mut self, group_id: GroupId) {
+        self.sender.cancel_state_sync(&mut self.context, group_id);
     }
 
     /// Drops whatever is staged for the group.

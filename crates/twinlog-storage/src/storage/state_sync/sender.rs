@@ -19,9 +19,9 @@ use crate::disk::{Disk, ReadError, ReadErrorKind};
 use crate::storage::context::Context;
 use crate::storage::scheduler::IoClass;
 use crate::storage::trim_limits::HOLD_TICK_COUNT;
-use crate::{Event, StorageError, TransferOutcome, TransferProgress};
+use crate::{Event, StateSyncOutcome, StateSyncProgress, StorageError};
 
-/// The hold after a transfer that was cancelled within the compacted prefix, or ten minutes. It outlasts a reboot of the
+/// The hold after a state sync that was cancelled within the compacted prefix, or ten minutes. It outlasts a reboot of the
 /// receiver, whose staged data a dropped tombstone would make useless.
 const INTERRUPTED_HOLD_TICK_COUNT: u32 = 1200;
 const PROBE_TICK_COUNT: u32 = 4;
@@ -30,15 +30,15 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
 const MAX_RUNNING_JOB_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
-struct OutgoingTransfer {
+struct OutgoingStateSync {
     peer: NodeId,
-    transfer_id: u64,
+    state_sync_id: u64,
     silent_tick_count: u32,
     /// The ticks since the peer requested a chunk of any group. A receiver answers probes even if it cannot advance.
     idle_tick_count: u32,
     /// True if the peer's last request shows that it has received a part of the compacted prefix.
     is_within_prefix: bool,
-    progress: TransferProgress,
+    progress: StateSyncProgress,
 }
 
 pub(in crate::storage) struct ChunkCompletion {
@@ -53,11 +53,11 @@ pub(in crate::storage) struct ChunkCompletion {
 
 #[derive(Default)]
 pub(in crate::storage) struct Sender {
-    transfers: BTreeMap<GroupId, OutgoingTransfer>,
+    state_syncs: BTreeMap<GroupId, OutgoingStateSync>,
     requests: VecDeque<(GroupId, NodeId, ChunkRequest, ChunkScope)>,
     running_job_count: usize,
     rejected_probes: Vec<(GroupId, NodeId)>,
-    /// The groups whose last transfer has failed. Only the first of consecutive failures is a warning.
+    /// The groups whose last state sync has failed. Only the first of consecutive failures is a warning.
     failed_group_ids: BTreeSet<GroupId>,
 }
 
@@ -67,40 +67,45 @@ impl Sender {
         self.rejected_probes.pop()
     }
 
-    fn remove_transfer(&mut self, context: &mut Context, group_id: GroupId) -> Option<OutgoingTransfer> {
-        context.trim_limits.end_transfer(group_id);
-        self.transfers.remove(&group_id)
+    fn remove_state_sync(&mut self, context: &mut Context, group_id: GroupId) -> Option<OutgoingStateSync> {
+        context.trim_limits.end_state_sync(group_id);
+        self.state_syncs.remove(&group_id)
     }
 
     pub fn forget_failures(&mut self, group_id: GroupId) {
         self.failed_group_ids.remove(&group_id);
     }
 
-    fn get_transfer(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) -> Option<&mut OutgoingTransfer> {
-        self.transfers
+    fn get_state_sync(
+        &mut self,
+        group_id: GroupId,
+        peer: NodeId,
+        state_sync_id: u64,
+    ) -> Option<&mut OutgoingStateSync> {
+        self.state_syncs
             .get_mut(&group_id)
-            .filter(|transfer| (transfer.peer, transfer.transfer_id) == (peer, transfer_id))
+            .filter(|state_sync| (state_sync.peer, state_sync.state_sync_id) == (peer, state_sync_id))
     }
 
-    pub fn record_progress(&mut self, group_id: GroupId, peer: NodeId, transfer_id: u64) {
-        if let Some(transfer) = self.get_transfer(group_id, peer, transfer_id) {
-            transfer.silent_tick_count = 0;
+    pub fn record_progress(&mut self, group_id: GroupId, peer: NodeId, state_sync_id: u64) {
+        if let Some(state_sync) = self.get_state_sync(group_id, peer, state_sync_id) {
+            state_sync.silent_tick_count = 0;
         }
     }
 
-    pub fn find_progress(&self, group_id: GroupId) -> Option<TransferProgress> {
-        self.transfers.get(&group_id).map(|transfer| transfer.progress)
+    pub fn find_progress(&self, group_id: GroupId) -> Option<StateSyncProgress> {
+        self.state_syncs.get(&group_id).map(|state_sync| state_sync.progress)
     }
 
-    pub fn prolong_transfer(&mut self, group_id: GroupId) {
-        if let Some(transfer) = self.transfers.get_mut(&group_id) {
-            transfer.idle_tick_count = 0;
+    pub fn prolong_state_sync(&mut self, group_id: GroupId) {
+        if let Some(state_sync) = self.state_syncs.get_mut(&group_id) {
+            state_sync.idle_tick_count = 0;
         }
     }
 
     pub fn queue_request(&mut self, group_id: GroupId, peer: NodeId, request: ChunkRequest, scope: ChunkScope) {
-        for transfer in self.transfers.values_mut().filter(|transfer| transfer.peer == peer) {
-            transfer.idle_tick_count = 0;
+        for state_sync in self.state_syncs.values_mut().filter(|state_sync| state_sync.peer == peer) {
+            state_sync.idle_tick_count = 0;
         }
         if self.requests.len() < MAX_QUEUED_REQUEST_COUNT && !self.requests.contains(&(group_id, peer, request, scope))
         {
@@ -108,27 +113,27 @@ impl Sender {
         }
     }
 
-    pub fn cancel_transfer(&mut self, context: &mut Context, group_id: GroupId) {
-        if let Some(transfer) = self.remove_transfer(context, group_id) {
-            let tick_count = if transfer.is_within_prefix { INTERRUPTED_HOLD_TICK_COUNT } else { HOLD_TICK_COUNT };
+    pub fn cancel_state_sync(&mut self, context: &mut Context, group_id: GroupId) {
+        if let Some(state_sync) = self.remove_state_sync(context, group_id) {
+            let tick_count = if state_sync.is_within_prefix { INTERRUPTED_HOLD_TICK_COUNT } else { HOLD_TICK_COUNT };
             context.trim_limits.extend_hold(group_id, tick_count);
             context.timers.request_poll();
         }
     }
 
-    pub fn handle_transfer_end(
+    pub fn handle_state_sync_end(
         &mut self,
         context: &mut Context,
         group_id: GroupId,
         peer: NodeId,
-        transfer_id: u64,
+        state_sync_id: u64,
         installed_index: Option<LogIndex>,
     ) {
-        if self.get_transfer(group_id, peer, transfer_id).is_none() {
+        if self.get_state_sync(group_id, peer, state_sync_id).is_none() {
             return;
         }
         let Some(installed_index) = installed_index else {
-            self.fail_transfer(
+            self.fail_state_sync(
                 context,
                 group_id,
                 peer,
@@ -136,20 +141,20 @@ impl Sender {
             );
             return;
         };
-        self.remove_transfer(context, group_id);
+        self.remove_state_sync(context, group_id);
         context.trim_limits.release_hold(group_id);
         context.trim_limits.extend_hold(group_id, HOLD_TICK_COUNT);
         self.forget_failures(group_id);
-        context.events.push_back(Event::TransferEnded {
+        context.events.push_back(Event::StateSyncEnded {
             group_id,
             peer,
-            outcome: TransferOutcome::Completed(installed_index),
+            outcome: StateSyncOutcome::Completed(installed_index),
         });
     }
 
-    /// Ends a transfer and its hold on compaction, which repeated failures would otherwise keep for ever.
-    fn fail_transfer(&mut self, context: &mut Context, group_id: GroupId, peer: NodeId, cause: &str) {
-        self.remove_transfer(context, group_id);
+    /// Ends a state sync and its hold on compaction, which repeated failures would otherwise keep for ever.
+    fn fail_state_sync(&mut self, context: &mut Context, group_id: GroupId, peer: NodeId, cause: &str) {
+        self.remove_state_sync(context, group_id);
         context.trim_limits.release_hold(group_id);
         context.requests.add_rewrite_candidates([group_id]);
         if self.failed_group_ids.insert(group_id) {
@@ -157,24 +162,25 @@ impl Sender {
         } else {
             tracing::debug!(%group_id, %peer, cause, "the transfer of a snapshot failed again");
         }
-        context.events.push_back(Event::TransferEnded { group_id, peer, outcome: TransferOutcome::Failed });
+        context.events.push_back(Event::StateSyncEnded { group_id, peer, outcome: StateSyncOutcome::Failed });
     }
 
     pub fn advance_tick(&mut self, context: &mut Context) {
-        let mut transfers = Vec::new();
-        for (group_id, transfer) in &mut self.transfers {
-            transfer.silent_tick_count += 1;
-            transfer.idle_tick_count += 1;
-            transfers.push((*group_id, *transfer));
+        let mut state_syncs = Vec::new();
+        for (group_id, state_sync) in &mut self.state_syncs {
+            state_sync.silent_tick_count += 1;
+            state_sync.idle_tick_count += 1;
+            state_syncs.push((*group_id, *state_sync));
         }
-        for (group_id, OutgoingTransfer { peer, transfer_id, silent_tick_count, idle_tick_count, .. }) in transfers {
+        for (group_id, OutgoingStateSync { peer, state_sync_id, silent_tick_count, idle_tick_count, .. }) in state_syncs
+        {
             // On a slow link the probes wait behind the chunks, so requests count as answers.
             if silent_tick_count.min(idle_tick_count) >= MAX_SILENT_TICK_COUNT {
-                self.fail_transfer(context, group_id, peer, "the receiver is silent");
+                self.fail_state_sync(context, group_id, peer, "the receiver is silent");
             } else if idle_tick_count >= MAX_SILENT_TICK_COUNT {
-                self.fail_transfer(context, group_id, peer, "the receiver requests no chunk");
+                self.fail_state_sync(context, group_id, peer, "the receiver requests no chunk");
             } else if silent_tick_count.is_multiple_of(PROBE_TICK_COUNT) {
-                send_message(context, group_id, peer, &Message::Probe { transfer_id });
+                send_message(context, group_id, peer, &Message::Probe { state_sync_id });
             }
         }
     }
@@ -217,7 +223,7 @@ impl Sender {
         let mut memory_entries = Vec::new();
         if request.first_index > log.get_checkpoint_index() {
             let mut collector =
-                EntryCollector::new(&mut memory_entries, context.disk.config.transfer_chunk_bytes as usize);
+                EntryCollector::new(&mut memory_entries, context.disk.config.state_sync_chunk_bytes as usize);
             let entries = log.memtable.get_entries_after(request.first_index.get_previous());
             let _ = entries
                 .take_while(|entry| entry.index <= request.last_index)
@@ -225,11 +231,11 @@ impl Sender {
         }
         let layout = log.stored.layout.clone();
         let (prefix, generation) = (describe_prefix(&context.disk, &layout), log.get_generation());
-        if let Some(transfer) = self.transfers.get_mut(&group_id)
-            && transfer.peer == peer
+        if let Some(state_sync) = self.state_syncs.get_mut(&group_id)
+            && state_sync.peer == peer
         {
-            transfer.is_within_prefix = (LogIndex(2)..=prefix.compacted_index).contains(&request.first_index);
-            transfer.progress.received_index = request.first_index.get_previous();
+            state_sync.is_within_prefix = (LogIndex(2)..=prefix.compacted_index).contains(&request.first_index);
+            state_sync.progress.received_index = request.first_index.get_previous();
         }
         self.running_job_count += 1;
         context.trim_limits.extend_hold(group_id, HOLD_TICK_COUNT);
@@ -246,7 +252,7 @@ impl Sender {
             let message = if is_partial { Message::PartialChunk(header) } else { Message::Chunk(header) };
             Ok(message.encode(disk.node_file.get_format_version(), group_id, &entries))
         };
-        context.jobs.start_paced_job(IoClass::Transfer, "read chunk", move |disk| async move {
+        context.jobs.start_paced_job(IoClass::StateSync, "read chunk", move |disk| async move {
             ChunkCompletion { group_id, peer, request, scope, is_from_tail: false, result: read(disk) }
         });
     }
@@ -264,7 +270,7 @@ impl Sender {
             return send_message(context, group_id, peer, &Message::ChunkUnavailable(request));
         };
         self.running_job_count += 1;
-        context.jobs.start_paced_job(IoClass::Transfer, "read chunk of a tail", move |disk| async move {
+        context.jobs.start_paced_job(IoClass::StateSync, "read chunk of a tail", move |disk| async move {
             let result = source.read_answer(&disk).inspect(|message| disk.charge_bytes(message.len() as u64));
             ChunkCompletion { group_id, peer, request, scope, is_from_tail: true, result }
         });
@@ -275,8 +281,8 @@ impl Sender {
         self.running_job_count -= 1;
         match result {
             Ok(message) => {
-                context.counters.transfer_sent_bytes += message.len() as u64;
-                context.events.push_back(Event::SendTransferMessage { peer, message });
+                context.counters.state_sync_sent_bytes += message.len() as u64;
+                context.events.push_back(Event::SendStateSyncMessage { peer, message });
             }
             Err(error) => {
                 // Other blocks of the range may be intact. After a salvage, the repeated request gets those.
@@ -301,24 +307,24 @@ impl Sender {
         peer: NodeId,
         snapshot_context: Bytes,
     ) -> Result<(), StorageError> {
-        let transfer_id = context.allocate_transfer_id();
+        let state_sync_id = context.allocate_state_sync_id();
         let log = context.replicas.get_log(group_id)?;
         let layout = &log.stored.layout;
         let mut summary = log.get_summary().clone();
         summary.truncate(log.get_applied_index());
-        let progress = TransferProgress { received_index: LogIndex(0), last_index: summary.get_last_index() };
+        let progress = StateSyncProgress { received_index: LogIndex(0), last_index: summary.get_last_index() };
         let (state, prefix) = (log.get_state().encode(), describe_prefix(&context.disk, layout));
         let (offer, losses) =
-            (Offer { transfer_id, summary, state, prefix, context: snapshot_context }, &layout.losses);
+            (Offer { state_sync_id, summary, state, prefix, context: snapshot_context }, &layout.losses);
         let message =
             if losses.is_empty() { Message::Offer(offer) } else { Message::OfferWithLosses(offer, losses.encode()) };
         send_message(context, group_id, peer, &message);
-        context.trim_limits.start_transfer(group_id);
-        self.transfers.insert(
+        context.trim_limits.start_state_sync(group_id);
+        self.state_syncs.insert(
             group_id,
-            OutgoingTransfer {
+            OutgoingStateSync {
                 peer,
-                transfer_id,
+                state_sync_id,
                 silent_tick_count: 0,
                 idle_tick_count: 0,
                 is_within_prefix: false,
@@ -365,7 +371,7 @@ fn send_detached_chunk(context: &mut Context, group_id: GroupId, peer: NodeId, r
         checksum: compute_checksum(&bytes),
     };
     let message = Message::Chunk(header).encode(context.get_format_version(), group_id, &bytes);
-    context.events.push_back(Event::SendTransferMessage { peer, message });
+    context.events.push_back(Event::SendStateSyncMessage { peer, message });
     true
 }
 
@@ -380,7 +386,7 @@ fn read_chunk(disk: &Disk, layout: &Layout, request: ChunkRequest) -> Result<(Lo
     scan.visit_entries::<ReadError>(disk, segments, |entry| {
         if entry.index <= last_index {
             put_entry(&mut entries, &entry);
-            if entries.len() as u64 >= disk.config.transfer_chunk_bytes {
+            if entries.len() as u64 >= disk.config.state_sync_chunk_bytes {
                 last_index = entry.index;
             }
         }

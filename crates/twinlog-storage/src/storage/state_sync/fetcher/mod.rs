@@ -192,10 +192,10 @@ impl RangeFetcher {
         self.sending_node_ids.insert(peer);
     }
 
-    /// Keeps the group's download alive if it belongs to `transfer_id`, and returns whether it does.
-    pub fn confirm_transfer(&mut self, group_id: GroupId, transfer_id: u64) -> bool {
+    /// Keeps the group's download alive if it belongs to `state_sync_id`, and returns whether it does.
+    pub fn confirm_state_sync(&mut self, group_id: GroupId, state_sync_id: u64) -> bool {
         let download = self.downloads.get_mut(&group_id).filter(
-            |download| matches!(&download.goal, Goal::Snapshot { offer, .. } if offer.transfer_id == transfer_id),
+            |download| matches!(&download.goal, Goal::Snapshot { offer, .. } if offer.state_sync_id == state_sync_id),
         );
         download.map(|download| download.silent_tick_count = 0).is_some()
     }
@@ -286,7 +286,7 @@ impl RangeFetcher {
         let is_exclusive = matches!(goal, Goal::Snapshot { .. })
             && shortage_bytes.is_some_and(|min_bytes| shared_bytes.saturating_sub_unsigned(min_bytes) <= 0);
         self.abandon_download(context, group_id);
-        let download_id = context.allocate_transfer_id();
+        let download_id = context.allocate_state_sync_id();
         let Ok(log) = context.replicas.get_log_mut(group_id) else { return };
         let request = ChunkRequest {
             download_id,
@@ -328,7 +328,7 @@ impl RangeFetcher {
         }
     }
 
-    /// Ends the group's download and tells its sender. The staged data stays, for a later transfer to continue.
+    /// Ends the group's download and tells its sender. The staged data stays, for a later state sync to continue.
     pub fn abandon_download(&mut self, context: &mut Context, group_id: GroupId) {
         // The owner must not decide on a snapshot that is no longer the staged one.
         context
@@ -339,7 +339,7 @@ impl RangeFetcher {
                 context,
                 group_id,
                 peer,
-                &Message::Ended { transfer_id: offer.transfer_id, installed_index: None },
+                &Message::Ended { state_sync_id: offer.state_sync_id, installed_index: None },
             );
         }
     }
@@ -378,7 +378,7 @@ impl RangeFetcher {
         let config = &context.disk.config;
         let request_count: usize = self.peers.values().map(|queue| queue.request_count).sum();
         let limit = (4 * config.segment_bytes).min(config.memory_budget_bytes / 8);
-        context.space.get_download_bytes() + request_count as u64 * config.transfer_chunk_bytes < limit
+        context.space.get_download_bytes() + request_count as u64 * config.state_sync_chunk_bytes < limit
     }
 
     pub fn discard_snapshot(&mut self, context: &mut Context, group_id: GroupId) {
@@ -390,7 +390,7 @@ impl RangeFetcher {
         context.timers.request_poll();
     }
 
-    /// Drops staged data that no transfer can use any more.
+    /// Drops staged data that no state sync can use any more.
     pub fn drop_obsolete_staged_data(&mut self, context: &mut Context, group_id: GroupId) {
         let Some(stored) = context.get_log(group_id).map(|log| &log.stored) else { return };
         let is_obsolete =
@@ -400,7 +400,7 @@ impl RangeFetcher {
         }
     }
 
-    /// Drops data that is staged for a later transfer to continue, if the disk is full.
+    /// Drops data that is staged for a later state sync to continue, if the disk is full.
     pub fn drop_idle_staged_data(&mut self, context: &mut Context, group_id: GroupId) {
         let has_staged_data = context.get_log(group_id).is_some_and(|log| log.stored.staged.is_some());
         if context.space.is_full() && has_staged_data && self.get_download(group_id).is_none() {
