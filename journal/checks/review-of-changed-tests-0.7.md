@@ -182,3 +182,6 @@ The learner needs the space of just those records, so no guard keeps both. 2e760
 The reader read the changed lines of the existing tests in `crates/`, of their inline test modules, of the simulator's tests and checker, of the mutations and the reproductions, and of the history checker's `check*.py`, `run.py` and `copy_episodes.py`.
 It did not read the history checker's `load.py`, `mutate.py` and `bypass_episodes.py`, the simulator's network and links, the measurement scripts, test files that only gained lines, or new files beyond the exemptions above.
 So it did not compare `restore.py` with the code that moved there. It read the product's code only where a verdict needed it.
+
+Three later changes have had no second reader. `backfill_waits_for_the_checkpoints_of_a_slow_holder` no longer panics if it samples the status during the fence that names the holder.
+The archive's former expected failure now expects its gap, and `forced_recovery_removes_its_lost_records` sets `last_epoch`.

@@ -51,6 +51,9 @@ By itself, at `transfers-full-rate --rate 400000 --duration-s 8` on a quiet mach
 
 The encoding takes 0.06% of the machine's samples.
 
+With the default of two copies and files of the old size, three alternating runs of 1f1f47cf did 296,000, 289,000 and 319,000 calls/s, against 282,000, 323,000 and 271,000 with 0.6.0, at 3,490 to 3,850 bytes against 4,070 to 4,340.
+So most of the gain of 1.45 to 1.56 at 25764185 needs the parity or its smaller files, far more than the pair above suggests. The two were not separated.
+
 ## What failed
 
 One of 1,800 seeds of `twinlog-sim --striped-wal` filled a disk with its WAL, and never paired. Slow jobs had left it without a prepared file, so each small flush extended a striped file by 8 KiB, of which the free space counted a few hundred bytes.
